@@ -32,6 +32,13 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--threads", type=int, default=os.cpu_count(), help="concurrent queries")
     parser.add_argument("--sample", type=int, metavar="N", help="check only N random answers")
     parser.add_argument(
+        "--min-per-template",
+        type=int,
+        default=0,
+        metavar="N",
+        help="extend --sample until it has N answers of each template",
+    )
+    parser.add_argument(
         "--shard",
         type=parse_shard,
         default=(0, 1),
@@ -55,6 +62,7 @@ def main() -> int:
             arguments.record,
             arguments.threads,
             sample_size=arguments.sample,
+            min_answers_per_template=arguments.min_per_template,
             shard=arguments.shard,
         )
     except (OSError, ValueError) as error:

@@ -3,6 +3,7 @@
 import json
 import random
 import re
+from collections import Counter
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
@@ -52,12 +53,14 @@ def check_record(
     thread_count: int,
     *,
     sample_size: int | None = None,
+    min_answers_per_template: int = 0,
     shard: tuple[int, int] = (0, 1),
 ) -> Summary:
     """Check the successful requests in `record_path`. The lake's writer must have stopped.
 
-    `sample_size` limits the check to a random sample. With a `shard` of (index, count), it covers
-    one of `count` disjoint parts of that sample or of the record.
+    `sample_size` limits the check to a random sample, which is extended to have
+    `min_answers_per_template`. With a `shard` of (index, count), it covers one of `count` disjoint
+    parts of that sample or of the record.
     """
     histories = read_histories(lake_directory)
     lines = record_path.read_bytes().splitlines()
@@ -70,19 +73,21 @@ def check_record(
             message = f"line {line_number} of {record_path} is not a request: {error!r}"
             raise ValueError(message) from error
 
-    def has_answer(line_number: int) -> bool:
-        with parse_line(line_number) as request:
-            return request["error"] is None
-
     def check_line(line_number: int) -> Mismatch | None:
         with parse_line(line_number) as request:
             return _check_request(line_number, request, histories, reference)
 
-    answered = list(filter(has_answer, range(1, len(lines) + 1)))
-    # The seed is constant, so that all shards divide the same permutation.
-    random.Random(0).shuffle(answered)
+    templates_by_line: dict[int, str] = {}
+    failed_request_count = 0
+    for line_number in range(1, len(lines) + 1):
+        with parse_line(line_number) as request:
+            if request["error"] is not None:
+                failed_request_count += 1
+            elif not request.get("is_answer_discarded"):
+                templates_by_line[line_number] = request.get("template", "")
+    sample = sample_lines(templates_by_line, sample_size, min_answers_per_template)
     shard_index, shard_count = shard
-    selected = sorted(answered[shard_index:sample_size:shard_count])
+    selected = sorted(sample[shard_index::shard_count])
     with TemporaryDirectory(prefix="shoal-check-") as spill_directory:
         reference = (
             ParquetReference(lake_directory, histories, spill_directory, thread_count)
@@ -91,7 +96,23 @@ def check_record(
         )
         with closing(reference), ThreadPoolExecutor(thread_count) as pool:
             mismatches = [mismatch for mismatch in pool.map(check_line, selected) if mismatch]
-    return Summary(len(selected), len(lines) - len(answered), mismatches)
+    return Summary(len(selected), failed_request_count, mismatches)
+
+
+def sample_lines(
+    templates_by_line: Mapping[int, str], sample_size: int | None, min_lines_per_template: int
+) -> list[int]:
+    """Return `sample_size` random line numbers, and more of each template that has too few."""
+    line_numbers = list(templates_by_line)
+    # The seed is constant, so that all shards divide the same permutation.
+    random.Random(0).shuffle(line_numbers)
+    sample = line_numbers[:sample_size]
+    counts = Counter(map(templates_by_line.get, sample))
+    for line_number in line_numbers[len(sample) :]:
+        if counts[template := templates_by_line[line_number]] < min_lines_per_template:
+            counts[template] += 1
+            sample.append(line_number)
+    return sample
 
 
 def _check_request(

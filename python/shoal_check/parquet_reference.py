@@ -6,14 +6,14 @@ of those views through a per-connection variable.
 
 import re
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from datetime import date
 from pathlib import Path
 from threading import Lock
 
 from shoal_check.client import connect_reference
 from shoal_check.compare import ExpectedResult, fetch_expected_result
-from shoal_check.history import DeleteFile, TableHistory, find_file
+from shoal_check.history import DataFile, DeleteFile, TableHistory, find_file
 
 _PARTITION = re.compile(r"/day=([\d-]+)/")
 
@@ -77,31 +77,38 @@ class ParquetReference:
         return view
 
     def _format_scan(self, table: str, index: int, last_day: date) -> str:
-        """Return a union with one scan for each set of data files that have the same deletes."""
-        groups: defaultdict[tuple[DeleteFile, ...], list[str]] = defaultdict(list)
+        """Return a union of scans. Data files share one if they have the same position deletes
+        and the same latest equality delete, which the files of a partition do."""
+        groups: defaultdict[tuple[DeleteFile, ...], list[DataFile]] = defaultdict(list)
         for file in self._histories[table].files:
             partition = _PARTITION.search(file.relative_path)
             if partition and date.fromisoformat(partition[1]) > last_day:
                 continue
             if file.added_index <= index < (file.removed_index or index + 1):
-                deletes = tuple(it for it in file.delete_files if it.added_index <= index)
-                groups[deletes].append(str(file.find_path(self._lake_directory)))
-        scans = []
-        for deletes, paths in groups.items():
-            scan = f"SELECT data.* FROM {_format_files(paths)} data"
-            for column in {it.equality_column for it in deletes}:
-                delete_paths = [
-                    str(find_file(self._lake_directory, it.relative_path))
-                    for it in deletes
-                    if it.equality_column == column
-                ]
-                data_key, delete_key = (column, column) if column else ("file_row_number", "pos")
-                scan += f" ANTI JOIN {_format_files(delete_paths)} by_{delete_key}"
-                scan += f" ON data.{data_key} = by_{delete_key}.{delete_key}"
-            scans.append(scan)
-        return " UNION ALL ".join(scans)
+                deletes = [it for it in file.delete_files if it.added_index <= index]
+                position_deletes = [it for it in deletes if not it.equality_column]
+                equality_deletes = [it for it in deletes if it.equality_column]
+                groups[*position_deletes, *equality_deletes[-1:]].append(file)
+        return " UNION ALL ".join(self._format_group(files, index) for files in groups.values())
 
+    def _format_group(self, files: list[DataFile], index: int) -> str:
+        scan = f"SELECT data.* FROM {self._format_files(files)} data"
+        deletes = {it for file in files for it in file.delete_files if it.added_index <= index}
+        for column in {it.equality_column for it in deletes}:
+            delete_files = [it for it in deletes if it.equality_column == column]
+            data_key, delete_key = (column, column) if column else ("file_row_number", "pos")
+            alias = f"by_{delete_key}"
+            scan += f" ANTI JOIN {self._format_files(delete_files)} {alias}"
+            scan += f" ON data.{data_key} = {alias}.{delete_key}"
+            data_indexes = [file.added_index for file in files]
+            delete_indexes = [file.added_index for file in delete_files]
+            if max(data_indexes) >= min(delete_indexes):
+                # A delete applies only to older files: an upsert inserts the same key again.
+                scan += f" AND {data_indexes}[data.file_index::BIGINT + 1]"
+                scan += f" < {delete_indexes}[{alias}.file_index::BIGINT + 1]"
+        return scan
 
-def _format_files(paths: list[str]) -> str:
-    literals = ", ".join("'" + path.replace("'", "''") + "'" for path in paths)
-    return f"read_parquet([{literals}], hive_partitioning = false)"
+    def _format_files(self, files: Sequence[DataFile | DeleteFile]) -> str:
+        paths = (str(find_file(self._lake_directory, file.relative_path)) for file in files)
+        literals = ", ".join("'" + path.replace("'", "''") + "'" for path in paths)
+        return f"read_parquet([{literals}], hive_partitioning = false)"

@@ -11,15 +11,21 @@ use crate::output::OutputDirectory;
 use crate::process::Process;
 use crate::record::get_wall_clock_micros;
 
+const TARGET_SAMPLE_SIZE: usize = 5000;
+/// In the target benchmark, each template has at least one in this many answers of the sample.
+const TEMPLATE_SAMPLE_DIVISOR: usize = 100;
+
 /// How to start the checker.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Checker {
     /// The Python that has shoal_check [default: the one that `cargo xtask setup` installs]
     #[arg(long, value_name = "PATH", env = "SHOAL_PYTHON")]
     python: Option<PathBuf>,
-    /// Check only this many random answers
+    /// Check only this many random answers [default: all; 5000 in the target benchmark]
     #[arg(long, value_name = "N")]
     check_sample: Option<usize>,
+    #[arg(skip)]
+    min_answers_per_template: usize,
 }
 
 /// The outcome of a check.
@@ -32,6 +38,16 @@ pub struct Verdict {
 }
 
 impl Checker {
+    /// Returns a checker with the sampling rules of the target benchmark, if they apply.
+    pub fn adapt_to_benchmark(&self, is_target_benchmark: bool) -> Self {
+        let mut checker = self.clone();
+        if is_target_benchmark {
+            let sample_size = *checker.check_sample.get_or_insert(TARGET_SAMPLE_SIZE);
+            checker.min_answers_per_template = sample_size.div_ceil(TEMPLATE_SAMPLE_DIVISOR);
+        }
+        checker
+    }
+
     /// Fails unless the checker can start, so that a long run does not end unchecked.
     pub async fn verify_installation(&self) -> Result<()> {
         let mut command = self.create_command()?;
@@ -60,6 +76,7 @@ impl Checker {
         command.arg("--record").arg(record_path);
         command.arg(format!("--shard={shard_index}/{shard_count}"));
         command.args(self.check_sample.map(|size| format!("--sample={size}")));
+        command.arg(format!("--min-per-template={}", self.min_answers_per_template));
         let evidence_directory = output.get_evidence_directory();
         command.arg("--evidence").arg(&evidence_directory);
         let (log_path, command_line) =

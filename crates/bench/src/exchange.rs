@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
+use itertools::Itertools;
 use reqwest::{Method, StatusCode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::host::HostUsage;
 use crate::nodes::{HttpClient, NodeInfo};
+use crate::phases::{Phase, PhaseKind};
 
 pub(crate) const BUCKET: &str = "bench";
 /// The run's record, relative to the stand-in's root.
@@ -43,6 +45,12 @@ pub(crate) struct MachineState {
     pub(crate) error: Option<String>,
 }
 
+/// Lists the nodes of all `machines`, in the order of their indexes.
+pub(crate) fn list_nodes(machines: Vec<MachineState>) -> Vec<NodeInfo> {
+    let nodes = machines.into_iter().flat_map(|machine| machine.nodes);
+    nodes.sorted_by_key(|(index, _)| *index).map(|(_, node)| node).collect()
+}
+
 /// What the load driver publishes once all machines are ready, and again after the last reply.
 #[derive(Clone, Copy, Deserialize, Serialize)]
 pub(crate) struct RunState {
@@ -53,11 +61,12 @@ pub(crate) struct RunState {
 pub(crate) struct Exchange {
     http: HttpClient,
     address: String,
+    outage_timeout: Duration,
 }
 
 impl Exchange {
-    /// Waits until the stand-in at `address` answers.
-    pub(crate) async fn connect(address: &str) -> Result<Self> {
+    /// Waits until the stand-in at `address` answers. `phases` may cut a machine off from it.
+    pub(crate) async fn connect(address: &str, phases: &[Phase]) -> Result<Self> {
         let http = HttpClient::new()?;
         let deadline = Instant::now() + START_TIMEOUT;
         while let Err(error) = http.get(address, "/_shoal/profile").await {
@@ -66,7 +75,9 @@ impl Exchange {
             }
             sleep(POLL_INTERVAL).await;
         }
-        Ok(Self { http, address: address.to_owned() })
+        let partitions = phases.iter().filter(|phase| phase.kind == PhaseKind::ZoneSilent);
+        let outage_timeout = OUTAGE_TIMEOUT + partitions.map(|phase| phase.duration).sum();
+        Ok(Self { http, address: address.to_owned(), outage_timeout })
     }
 
     pub(crate) async fn publish_run(&self, state: RunState) -> Result<()> {
@@ -159,7 +170,7 @@ impl Exchange {
             }
             reqwest::Result::Ok(Some(response.error_for_status()?.bytes().await?.into()))
         };
-        let deadline = Instant::now() + OUTAGE_TIMEOUT;
+        let deadline = Instant::now() + self.outage_timeout;
         loop {
             match send().await {
                 Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,

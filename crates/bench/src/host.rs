@@ -7,23 +7,27 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempDir};
 use tokio::time::{sleep, sleep_until};
 
 use crate::check::{Checker, Verdict};
 use crate::distributed_check::check_shard;
 use crate::driver::{StartTime, list_analyst_users};
-use crate::exchange::{Exchange, MachineState};
+use crate::exchange::{Exchange, MachineState, list_nodes};
 use crate::faults::{Fault, FaultEvent, inject_faults};
-use crate::launcher::{LaunchOptions, LocalCluster, Machine};
+use crate::launcher::{DiskCaches, LaunchOptions, LocalCluster, Machine};
 use crate::monitor::{Monitor, NodeUsage};
+use crate::network::{PacketFilter, PeerBytes, Topology, ZoneHost};
 use crate::options::RunOptions;
 use crate::output::{OutputDirectory, recreate_directory};
 use crate::process::{get_core_count, list_allowed_cpus};
 use crate::record::Class;
-use crate::stand_in::{StandInProcess, StoreUsage, create_launch_options};
+use crate::stand_in::{
+    CATALOG_URL, StandInProcess, StoreUsage, create_launch_options, format_rest_catalog_url,
+};
 
 /// How soon a replaced node is announced to the load driver.
 const PUBLISH_INTERVAL: Duration = Duration::from_millis(100);
@@ -35,6 +39,8 @@ pub(crate) struct HostUsage {
     pub(crate) start_up_seconds: f64,
     pub(crate) nodes: BTreeMap<String, NodeUsage>,
     pub(crate) faults: Vec<FaultEvent>,
+    /// What each of this machine's packet filters counted.
+    pub(crate) peer_bytes: Vec<PeerBytes>,
     pub(crate) replica: Option<StoreUsage>,
     /// On this machine's part of the answers, with `--distributed-check`.
     pub(crate) verdict: Option<Verdict>,
@@ -44,10 +50,13 @@ pub(crate) struct HostUsage {
 pub(crate) struct Host<'a> {
     options: &'a RunOptions,
     pub(crate) cluster: LocalCluster,
+    /// One for each zone on this machine.
+    pub(crate) filters: Vec<PacketFilter>,
     fault_plan: Vec<(Duration, Fault)>,
     core_count: usize,
     start_up_seconds: f64,
     _config: Option<NamedTempFile>,
+    _cache_directory: TempDir,
 }
 
 impl<'a> Host<'a> {
@@ -55,12 +64,13 @@ impl<'a> Host<'a> {
     pub(crate) async fn start(
         options: &'a RunOptions,
         machine: Machine,
+        zone_hosts: &[ZoneHost],
         store_address: SocketAddr,
         cpu_sets: Vec<Vec<usize>>,
         output: &OutputDirectory,
     ) -> Result<Self> {
-        let fault_plan =
-            options.faults.plan_faults(options.load.get_duration(), options.nodes.get())?;
+        let fault_plan = options.plan_faults()?;
+        let cache_directory = TempDir::with_prefix_in("node-caches-", &output.path)?;
         let config = write_node_config(options)?;
         let mut node_arguments = options.node_arguments.clone();
         node_arguments
@@ -72,6 +82,16 @@ impl<'a> Host<'a> {
             shoal_path: options.shoal.clone(),
             node_count: options.nodes.get(),
             machine,
+            zone_count: options.get_zone_count(),
+            zone_hosts: zone_hosts.into(),
+            catalog_url: match options.has_rest_catalog() {
+                true => format_rest_catalog_url(store_address),
+                false => CATALOG_URL.to_owned(),
+            },
+            disk_caches: options.disk_cache.map(|size| DiskCaches {
+                directory: cache_directory.path().to_owned(),
+                limit_bytes: size.as_u64(),
+            }),
             relayed_link: options.faults.get_slow_link(),
             thread_count: options.threads.map(usize::from),
             memory_limit_bytes: options.memory_limit.map(|size| size.as_u64()),
@@ -82,7 +102,16 @@ impl<'a> Host<'a> {
         })
         .await?;
         let start_up_seconds = start.instant.elapsed().as_secs_f64();
-        Ok(Self { options, cluster, fault_plan, core_count, start_up_seconds, _config: config })
+        Ok(Self {
+            options,
+            cluster,
+            filters: Vec::new(),
+            fault_plan,
+            core_count,
+            start_up_seconds,
+            _config: config,
+            _cache_directory: cache_directory,
+        })
     }
 
     /// Follows the fault schedule from `start` on, and measures the nodes until `load` completes.
@@ -107,13 +136,23 @@ impl<'a> Host<'a> {
             record_event,
         );
         let monitor = Monitor::watch_cluster(&self.cluster)?;
-        let run = async { tokio::try_join!(load, faults) };
-        let ((outcome, ()), nodes) = monitor.measure_during(measurement_start, run).await?;
+        let phases = self.options.load.get_phases();
+        let partitions = self.filters.iter().map(|it| it.follow_phases(phases, measurement_start));
+        let run = async { tokio::try_join!(load, faults, try_join_all(partitions)) };
+        let ((outcome, (), _), nodes) = monitor.measure_during(measurement_start, run).await?;
         let Self { core_count, start_up_seconds, .. } = *self;
         let faults = events.into_inner();
+        let peer_bytes = try_join_all(self.filters.iter().map(PacketFilter::read_counters)).await?;
         Ok((
             outcome,
-            HostUsage { core_count, start_up_seconds, nodes, faults, ..Default::default() },
+            HostUsage {
+                core_count,
+                start_up_seconds,
+                nodes,
+                faults,
+                peer_bytes,
+                ..Default::default()
+            },
         ))
     }
 }
@@ -188,6 +227,10 @@ pub async fn run_host(
     let count = options.machines.context("--machines is required")?.get();
     let index = host.machine_index;
     ensure!(index < count, "--machine-index is {index}, expected less than --machines {count}");
+    ensure!(
+        options.get_zone_count() == 0 || host.first_port.is_some(),
+        "--zones needs --first-port"
+    );
     let address = resolve_address(&format!("{}:0", host.advertise))?.ip();
     let machine = Machine { index, count, address, first_port: host.first_port };
     let upstream = options.stand_in.stand_in.as_deref().context("--stand-in is required")?;
@@ -200,7 +243,7 @@ pub async fn run_host(
         true => Some(StandInProcess::start_replica(options, upstream, count, output).await?),
         false => None,
     };
-    let exchange = Exchange::connect(upstream).await?;
+    let exchange = Exchange::connect(upstream, options.load.get_phases()).await?;
     let outcome = serve_run(options, machine, upstream, replica, &exchange, checker, output).await;
     if let Err(error) = &outcome {
         let state = MachineState { error: Some(format!("{error:#}")), ..Default::default() };
@@ -225,7 +268,7 @@ async fn serve_run(
     };
     let node_indexes = machine.list_node_indexes(options.nodes.get());
     let (cpu_sets, _) = assign_cpus(options, node_indexes.len())?;
-    let host = Host::start(options, machine, store_address, cpu_sets, output).await?;
+    let mut host = Host::start(options, machine, &[], store_address, cpu_sets, output).await?;
     let directory = host.cluster.get_directory();
     let get_state = || MachineState {
         shared_options: options.describe_shared_options(),
@@ -245,13 +288,20 @@ async fn serve_run(
     };
     let follow_schedule = async {
         let start = StartTime::from_wall_clock(exchange.wait_for_run(|_| true).await?.start_micros);
+        let zone = machine.index.checked_rem(options.get_zone_count());
+        if zone.is_some() {
+            let nodes = list_nodes(exchange.wait_for_machines(machine.count, |_| true).await?);
+            let topology =
+                Topology::new(&nodes, options.get_zone_count(), resolve_address(upstream)?)?;
+            host.filters.push(PacketFilter::install(&topology, zone, None).await?);
+        }
         let wait_for_end = async {
-            sleep_until(start.instant + options.load.warm_up).await;
+            let measurement_start = start.instant + options.load.warm_up;
+            sleep_until(measurement_start).await;
             let wait = exchange.wait_for_run(|run| run.has_ended);
-            match &replica {
-                Some(replica) => Ok(Some(replica.measure_during(wait).await?)),
-                None => wait.await.map(|_| None),
-            }
+            let Some(replica) = &replica else { return wait.await.map(|_| None) };
+            let faults = replica.follow_phases(options.load.get_phases(), measurement_start, zone);
+            replica.measure_during(async { tokio::try_join!(wait, faults) }).await.map(Some)
         };
         let (replica, usage) = host.measure_during(start, wait_for_end).await?;
         anyhow::Ok(HostUsage { replica, ..usage })

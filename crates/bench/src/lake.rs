@@ -136,23 +136,21 @@ pub(crate) fn copy_directory(source: &Path, target: &Path) -> std::io::Result<()
 /// Commits one change every `interval` for `duration`, and returns the number of snapshots.
 /// An `interval` of zero commits nothing.
 pub async fn commit_changes(lake: &Lake, interval: Duration, duration: Duration) -> Result<usize> {
-    commit_changes_until(lake, interval, 0, None, sleep(duration)).await
+    let writer = (!interval.is_zero()).then(|| LakeWriter::open(lake)).transpose()?;
+    commit_changes_until(writer, interval, 0, None, sleep(duration)).await
 }
 
 /// Commits until `end` completes, with a compaction after every `compaction_period` changes unless
 /// that is zero. After a compaction, all but the newest `retained_snapshot_count` snapshots expire.
 pub(crate) async fn commit_changes_until(
-    lake: &Lake,
+    writer: Option<LakeWriter>,
     interval: Duration,
     compaction_period: u32,
     retained_snapshot_count: Option<usize>,
     end: impl Future<Output = ()>,
 ) -> Result<usize> {
-    if interval.is_zero() {
-        return Ok(0);
-    }
+    let Some(mut writer) = writer else { return Ok(0) };
     let (start, mut end) = (Instant::now(), pin!(end));
-    let mut writer = LakeWriter::open(lake)?;
     let mut snapshot_count = 0;
     for change_count in 1_u32.. {
         tokio::select! {

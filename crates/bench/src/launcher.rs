@@ -14,7 +14,9 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{ChildStdout, Command};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::network::{ZoneHost, create_command};
 use crate::nodes::{HttpClient, NodeDirectory, NodeInfo};
+use crate::output::recreate_directory;
 use crate::process::{Process, get_core_count, get_memory_bytes, raise_file_descriptor_limit};
 use crate::relay::Relay;
 
@@ -23,8 +25,9 @@ const START_TIMEOUT: Duration = Duration::from_secs(300);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// PostgreSQL, HTTP, peers, and a relay in front of the peer port.
 const PORTS_PER_NODE: usize = 4;
-/// Early versions lack this flag.
+/// Early versions lack these flags.
 const FLIGHT_FLAG: &str = "--flight-listen";
+const ZONE_FLAG: &str = "--zone";
 /// The share of the machine's memory that the nodes divide among them by default.
 const MEMORY_PERCENT: u64 = 60;
 const MIN_DEFAULT_MEMORY_BYTES: u64 = 128 << 20;
@@ -54,9 +57,9 @@ impl Machine {
         (self.index..node_count).step_by(self.count).collect()
     }
 
-    /// Returns the address for port `offset` of node `node_index` to listen on.
-    fn get_listen_address(&self, node_index: usize, offset: usize) -> Result<SocketAddr> {
-        let offset = node_index / self.count * PORTS_PER_NODE + offset;
+    /// Returns the address for port `offset` of the group of ports `slot` to listen on.
+    fn get_listen_address(&self, slot: usize, offset: usize) -> Result<SocketAddr> {
+        let offset = slot * PORTS_PER_NODE + offset;
         let port = self.first_port.map_or(0, |port| usize::from(port) + offset);
         let port = port.try_into().with_context(|| format!("port {port} is out of range"))?;
         Ok(SocketAddr::new(get_listen_ip(self.address), port))
@@ -77,6 +80,15 @@ pub enum Link {
     Store,
 }
 
+/// The nodes' disk caches.
+#[derive(Clone, Debug)]
+pub struct DiskCaches {
+    /// Each node gets a subdirectory.
+    pub directory: PathBuf,
+    /// The size of each cache.
+    pub limit_bytes: u64,
+}
+
 /// How many nodes to start, and how.
 #[derive(Clone, Debug, Default)]
 pub struct LaunchOptions {
@@ -88,6 +100,10 @@ pub struct LaunchOptions {
     pub zone_count: usize,
     /// Which of the nodes to start, and their addresses.
     pub machine: Machine,
+    /// The network namespace of each zone. Empty if the nodes run in this process's.
+    pub zone_hosts: Vec<ZoneHost>,
+    /// By default, nodes have no disk cache.
+    pub disk_caches: Option<DiskCaches>,
     /// The link that passes through a relay at every node.
     pub relayed_link: Option<Link>,
     /// The nodes' `--catalog`.
@@ -122,6 +138,10 @@ impl LaunchOptions {
         Ok((total_bytes / self.get_local_node_count() as u64).max(MIN_DEFAULT_MEMORY_BYTES))
     }
 
+    fn find_zone_host(&self, node_index: usize) -> Option<&ZoneHost> {
+        self.zone_hosts.get(node_index.checked_rem(self.zone_hosts.len())?)
+    }
+
     fn get_local_node_count(&self) -> usize {
         self.node_count.div_ceil(self.machine.count)
     }
@@ -131,6 +151,8 @@ impl LaunchOptions {
 pub struct Node {
     /// The node's position in the cluster, which a replacement inherits along with its CPUs.
     pub index: usize,
+    /// How often the machine at this index has been replaced.
+    generation: usize,
     /// What the node announced.
     pub info: NodeInfo,
     /// The process.
@@ -173,9 +195,13 @@ impl LocalCluster {
 
         let http = HttpClient::new()?;
         let node_count = options.node_count;
-        let has_flight = has_flight_flag(&options).await?;
+        let help = read_node_help(&options).await?;
+        let has_flight = help.contains(FLIGHT_FLAG);
+        if !help.contains(ZONE_FLAG) {
+            options.zone_count = 0;
+        }
         let indexes = options.machine.list_node_indexes(node_count).into_iter();
-        let nodes = try_join_all(indexes.map(|it| start_node(&options, it, has_flight))).await?;
+        let nodes = try_join_all(indexes.map(|it| start_node(&options, it, 0, has_flight))).await?;
         try_join_all(nodes.iter().map(|node| wait_until_ready(&http, node, node_count))).await?;
         let directory = NodeDirectory::default();
         directory.write().extend(nodes.iter().map(|node| node.info.clone()));
@@ -205,7 +231,21 @@ impl LocalCluster {
     /// Waits for the exit of `previous`, starts a new node at its index, and directs clients to it once it is ready.
     pub async fn replace_node(&self, previous: &Node) -> Result<Arc<Node>> {
         previous.wait_for_exit().await?;
-        let node = start_node(&self.options, previous.index, self.has_flight).await?;
+        self.start_successor(previous.index, previous.generation).await
+    }
+
+    /// Like [`Self::replace_node`], with an empty disk cache and other ports.
+    pub(crate) async fn replace_machine(&self, previous: &Node) -> Result<Arc<Node>> {
+        previous.wait_for_exit().await?;
+        if let Some(caches) = &self.options.disk_caches {
+            let directory = caches.directory.join(previous.index.to_string());
+            tokio::task::spawn_blocking(move || recreate_directory(&directory)).await??;
+        }
+        self.start_successor(previous.index, previous.generation + 1).await
+    }
+
+    async fn start_successor(&self, index: usize, generation: usize) -> Result<Arc<Node>> {
+        let node = start_node(&self.options, index, generation, self.has_flight).await?;
         self.nodes.lock().push(node.clone());
         // Others may be dead or paused by now, so the full member count cannot be required.
         wait_until_ready(&self.http, &node, 1).await?;
@@ -219,20 +259,20 @@ impl LocalCluster {
     }
 }
 
-async fn has_flight_flag(options: &LaunchOptions) -> Result<bool> {
+async fn read_node_help(options: &LaunchOptions) -> Result<String> {
     let help = Command::new(&options.shoal_path).args(["node", "--help"]).output().await;
     let help = help.with_context(|| format!("cannot start {}", options.shoal_path.display()))?;
-    Ok(String::from_utf8_lossy(&help.stdout).contains(FLIGHT_FLAG))
+    Ok(String::from_utf8_lossy(&help.stdout).into_owned())
 }
 
 /// Adds the node's addresses and environment to `command`, and starts its relay if it has one.
 async fn configure_network(
     command: &mut Command,
     options: &LaunchOptions,
-    index: usize,
+    machine: Machine,
+    slot: usize,
 ) -> Result<Option<Relay>> {
-    let machine = options.machine;
-    let mut peer_address = machine.get_listen_address(index, 2)?;
+    let mut peer_address = machine.get_listen_address(slot, 2)?;
     let mut advertised_address = machine.address.to_string();
     command.envs(options.environment.clone());
     let relay = match options.relayed_link {
@@ -241,7 +281,7 @@ async fn configure_network(
             // The node announces the relay's port, so its own must be known in advance.
             peer_address = TcpListener::bind(peer_address)?.local_addr()?;
             let target = SocketAddr::new(machine.address, peer_address.port());
-            let relay = Relay::start(machine.get_listen_address(index, 3)?, target).await?;
+            let relay = Relay::start(machine.get_listen_address(slot, 3)?, target).await?;
             advertised_address = format!("{}:{}", machine.address, relay.get_address().port());
             Some(relay)
         }
@@ -256,8 +296,8 @@ async fn configure_network(
             Some(relay)
         }
     };
-    command.args(["--pg-listen", &machine.get_listen_address(index, 0)?.to_string()]);
-    command.args(["--http-listen", &machine.get_listen_address(index, 1)?.to_string()]);
+    command.args(["--pg-listen", &machine.get_listen_address(slot, 0)?.to_string()]);
+    command.args(["--http-listen", &machine.get_listen_address(slot, 1)?.to_string()]);
     command.args(["--peer-listen", &peer_address.to_string()]);
     if advertised_address != peer_address.ip().to_string() {
         command.args(["--advertise", &advertised_address]);
@@ -265,10 +305,24 @@ async fn configure_network(
     Ok(relay)
 }
 
-async fn start_node(options: &LaunchOptions, index: usize, has_flight: bool) -> Result<Arc<Node>> {
-    let mut command = Command::new(&options.shoal_path);
+async fn start_node(
+    options: &LaunchOptions,
+    index: usize,
+    generation: usize,
+    has_flight: bool,
+) -> Result<Arc<Node>> {
+    let host = options.find_zone_host(index);
+    let address = host.map_or(options.machine.address, |host| host.address);
+    let machine = Machine { address, ..options.machine };
+    let port_slot = generation * options.get_local_node_count() + index / machine.count;
+    let namespace = host.map(|host| host.namespace.as_path());
+    let mut command = Command::from(create_command(namespace, &options.shoal_path));
     command.args(["node", "--catalog", &options.catalog_url, "--ledger", &options.ledger_url]);
-    let relay = configure_network(&mut command, options, index).await?;
+    let relay = configure_network(&mut command, options, machine, port_slot).await?;
+    if let Some(caches) = &options.disk_caches {
+        command.arg("--cache-dir").arg(caches.directory.join(index.to_string()));
+        command.args(["--disk-cache-limit", &format!("{}KiB", caches.limit_bytes >> 10)]);
+    }
     if has_flight {
         command.args([FLIGHT_FLAG, "127.0.0.1:0"]);
     }
@@ -302,9 +356,9 @@ async fn start_node(options: &LaunchOptions, index: usize, has_flight: bool) -> 
         .with_context(|| format!("node {index} printed {line:?} instead of its addresses"))?;
     for address in [&mut info.pg, &mut info.http] {
         let port = address.parse::<SocketAddr>()?.port();
-        *address = SocketAddr::new(options.machine.address, port).to_string();
+        *address = SocketAddr::new(machine.address, port).to_string();
     }
-    Ok(Arc::new(Node { index, info, process, relay: relay.into(), _stdout: stdout }))
+    Ok(Arc::new(Node { index, generation, info, process, relay: relay.into(), _stdout: stdout }))
 }
 
 async fn wait_until_ready(http: &HttpClient, node: &Node, member_count: usize) -> Result<()> {

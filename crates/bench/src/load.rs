@@ -6,46 +6,89 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use humantime::parse_duration;
-use shoal_lake::{Benchmark, Lake, LakeSpec, MixedWorkload, TemplateSet, Workload, WorkloadMode};
+use itertools::Itertools;
+use shoal_lake::{
+    Benchmark, Lake, LakeWriter, MixedWorkload, PageSet, PortalWorkload, TemplateSet, Workload,
+    WorkloadMode,
+};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::sleep_until;
 use tokio_util::sync::CancellationToken;
 
 use crate::capacity::{CapacitySearch, is_sustained};
 use crate::driver::{
-    ClientOptions, MixedSchedule, RateStep, StartTime, Target, Traffic, drive_arrivals,
-    drive_traffic,
+    ClientOptions, MixedSchedule, RateStep, StartTime, Target, TargetSchedule, Traffic,
+    drive_arrivals, drive_traffic,
 };
 use crate::lake::commit_changes_until;
 use crate::output::{OutputDirectory, RunSummary, Step};
+use crate::phases::{Phase, PhaseList, parse_phases};
 use crate::process::{measure_cpu_seconds, raise_file_descriptor_limit};
-use crate::record::{RequestRecord, write_records};
+use crate::record::{RequestRecord, TargetWorkload, write_records};
 
+/// Dashboard queries a minute in the first and the mixed benchmark.
+const DEFAULT_RATE: u32 = 1920;
 /// Analysts' queries a minute in the first benchmark.
 const DEFAULT_ANALYST_RATE: u32 = 20;
+/// The number of the target benchmark's queries whose answers are kept for the checker. The lookup
+/// of an answer's snapshots is a request to a node, and all rows of a run would be gigabytes.
+const SAMPLED_QUERY_COUNT: f64 = 20_000.0;
+
+/// The dashboards' traffic.
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+enum WorkloadKind {
+    /// Only the time range of a dashboard changes
+    Repeating,
+    /// Its other predicates change too
+    NeverRepeating,
+    /// Customers' pages, each for one shipper
+    Portal,
+    /// Repeating dashboards whose viewers have their own clocks
+    Wallboard,
+    /// Sessions that change one filter, grouping or range at a time
+    Drilldown,
+    /// The target benchmark: portal, wallboard and drilldown together
+    Full,
+}
+
+impl WorkloadKind {
+    fn list_target_workloads(self) -> Vec<TargetWorkload> {
+        match self {
+            Self::Repeating | Self::NeverRepeating => Vec::new(),
+            Self::Portal => vec![TargetWorkload::Portal],
+            Self::Wallboard => vec![TargetWorkload::Wallboard],
+            Self::Drilldown => vec![TargetWorkload::Drilldown],
+            Self::Full => TargetWorkload::ALL.into(),
+        }
+    }
+}
 
 /// The load of a benchmark.
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Load")]
 pub struct LoadOptions {
-    /// Dashboard queries a minute, in refreshes of 8 panels
-    #[arg(long, value_name = "N", default_value_t = 1920)]
-    rate: u32,
+    /// Dashboard queries a minute [default: 1920; portal 12000, wallboard 6000, drilldown 2000, full 20000]
+    #[arg(long, value_name = "N")]
+    rate: Option<u32>,
     /// Synchronise the refreshes: those of each interval of this length all arrive at its start
     #[arg(long, value_name = "TIME", value_parser = parse_interval)]
     burst_every: Option<Duration>,
-    /// Analysts' queries a minute [default: 20; on a mixed lake, a twentieth of the dashboards']
+    /// Analysts' queries a minute [default: 20; on a mixed lake, a twentieth of the dashboards';
+    /// in the target's workloads, 100 at their default --rate]
     #[arg(long, value_name = "N")]
     analyst_rate: Option<u32>,
     /// On a mixed lake: a file of templates to use instead of the built-in panels
     #[arg(long, value_name = "FILE")]
     panels: Option<PathBuf>,
+    /// A file of pages to use instead of the built-in portal
+    #[arg(long, value_name = "FILE")]
+    pages: Option<PathBuf>,
     /// On a mixed lake: a closed loop with this many queries in flight, and --rate as its upper limit
     #[arg(long, value_name = "N", conflicts_with_all = ["search_capacity", "steps"])]
     clients: Option<NonZeroUsize>,
-    /// Whether only the time range of a dashboard changes, or its other predicates too
-    #[arg(long, value_name = "repeating|never-repeating", default_value = "never-repeating", value_parser = parse_mode)]
-    workload: WorkloadMode,
+    /// The dashboards' traffic. The last four values need a mixed lake
+    #[arg(long, value_enum, default_value = "never-repeating")]
+    workload: WorkloadKind,
     /// Load at --rate before the measurement, checked but not measured. 0s measures cold caches
     #[arg(long, value_name = "TIME", default_value = "20s", value_parser = parse_duration)]
     pub warm_up: Duration,
@@ -58,6 +101,10 @@ pub struct LoadOptions {
     /// Measure these steps instead, each a length and a multiple of --rate: 60s@0.7,5s@10,60s@0.7
     #[arg(long, value_name = "STEPS", value_delimiter = ',', value_parser = parse_step, conflicts_with = "duration")]
     steps: Vec<(Duration, f64)>,
+    /// Measure these phases instead, with their faults: `target`, or a list such as 2m@healthy,1m@spot.
+    /// The other kinds are slow-nodes, zone-silent, zone-one-way, zone-killed, zone-slow, brownout and recovery
+    #[arg(long, value_parser = parse_phases, conflicts_with_all = ["duration", "steps", "search_capacity"])]
+    phases: Option<PhaseList>,
     /// Find the highest rate with a dashboard p99 under 3 s, starting from --rate
     #[arg(long, conflicts_with = "steps")]
     search_capacity: bool,
@@ -93,10 +140,6 @@ pub struct LoadOptions {
     pub seed: u64,
 }
 
-fn parse_mode(text: &str) -> serde_json::Result<WorkloadMode> {
-    serde_json::from_value(text.into())
-}
-
 fn parse_interval(text: &str) -> Result<Duration> {
     Some(parse_duration(text)?).filter(|time| !time.is_zero()).context("TIME must not be zero")
 }
@@ -113,36 +156,96 @@ impl LoadOptions {
         self.list_steps().iter().map(|step| step.duration).sum()
     }
 
-    /// Fails if an option does not apply to the benchmark of `spec`.
-    pub(crate) fn create_query_source(&self, spec: &LakeSpec) -> Result<QuerySource> {
+    /// Returns whether the workload is one of the target benchmark's.
+    pub fn is_target_benchmark(&self) -> bool {
+        !self.workload.list_target_workloads().is_empty()
+    }
+
+    /// Returns the value of `--phases`, which is empty by default.
+    pub fn get_phases(&self) -> &[Phase] {
+        self.phases.as_deref().unwrap_or_default()
+    }
+
+    /// Opens the generator of the queries and the writer of `lake`, which may extend its history.
+    /// Blocks meanwhile, and fails if an option does not apply to that lake.
+    pub fn prepare_load(&self, lake: &Lake) -> Result<PreparedLoad<'_>> {
+        let source = self.create_query_source(lake)?;
+        let open_writer = || match self.is_target_benchmark() {
+            true => LakeWriter::open_for_target(lake),
+            false => LakeWriter::open(lake),
+        };
+        let writer = (!self.commit_every.is_zero()).then(open_writer).transpose()?;
+        Ok(PreparedLoad { options: self, lake: lake.clone(), source, writer })
+    }
+
+    fn create_query_source(&self, lake: &Lake) -> Result<QuerySource> {
+        let (spec, workloads) = (&lake.spec, self.workload.list_target_workloads());
+        let has_portal = workloads.contains(&TargetWorkload::Portal);
+        ensure!(has_portal || self.pages.is_none(), "--pages needs --workload portal or full");
+        ensure!(
+            !workloads.is_empty() || self.phases.is_none(),
+            "--phases needs --workload portal, wallboard, drilldown or full"
+        );
+        let mode = match self.workload {
+            WorkloadKind::Repeating => WorkloadMode::Repeating,
+            _ => WorkloadMode::NeverRepeating,
+        };
         if spec.benchmark == Benchmark::First {
+            ensure!(workloads.is_empty(), "this --workload needs a lake generated with --mixed");
             ensure!(self.panels.is_none(), "--panels needs a lake generated with --mixed");
             ensure!(self.clients.is_none(), "--clients needs a lake generated with --mixed");
-            return Ok(QuerySource::First(Workload::new(spec, self.seed, self.workload)));
+            return Ok(QuerySource::First(Workload::new(spec, self.seed, mode)));
         }
         ensure!(self.burst_every.is_none(), "--burst-every does not apply to a mixed lake");
         let panels = TemplateSet::load_panels(self.panels.as_deref())?;
-        let workload = MixedWorkload::new(spec, panels, self.seed)?;
-        Ok(QuerySource::Mixed(MixedSchedule::new(workload, self.workload, self.analyst_rate)))
+        let panels = MixedWorkload::new(spec, panels, self.seed)?;
+        if workloads.is_empty() {
+            return Ok(QuerySource::Mixed(MixedSchedule::new(panels, mode, self.analyst_rate)));
+        }
+        let create_portal = || PortalWorkload::new(lake, PageSet::load(self.pages.as_deref())?);
+        let portal = has_portal.then(create_portal).transpose()?;
+        let schedule =
+            TargetSchedule::new(workloads, &panels, portal, self.analyst_rate, self.seed);
+        Ok(QuerySource::Target(schedule.into()))
+    }
+
+    fn get_rate(&self) -> u32 {
+        let workloads = self.workload.list_target_workloads().into_iter();
+        self.rate.or(workloads.map(TargetWorkload::get_full_rate).sum1()).unwrap_or(DEFAULT_RATE)
     }
 
     fn list_steps(&self) -> Vec<RateStep> {
+        if let Some(phases) = &self.phases {
+            let dashboard_rate = self.get_rate();
+            return phases
+                .iter()
+                .map(|it| RateStep { duration: it.duration, dashboard_rate })
+                .collect();
+        }
         if self.steps.is_empty() {
-            return vec![RateStep { duration: self.duration, dashboard_rate: self.rate }];
+            return vec![RateStep { duration: self.duration, dashboard_rate: self.get_rate() }];
         }
         let create_step = |&(duration, factor): &(Duration, f64)| RateStep {
             duration,
-            dashboard_rate: (f64::from(self.rate) * factor).round() as u32,
+            dashboard_rate: (f64::from(self.get_rate()) * factor).round() as u32,
         };
         self.steps.iter().map(create_step).collect()
     }
 }
 
+/// A load whose slow set-up is complete, so that it can start at any moment.
+pub struct PreparedLoad<'a> {
+    options: &'a LoadOptions,
+    lake: Lake,
+    source: QuerySource,
+    /// Absent if the load makes no commits.
+    writer: Option<LakeWriter>,
+}
+
 /// Runs the warm-up and the measurement from `start` on, and writes the record to `output`.
 /// All users log in with `password`.
 pub async fn measure_load(
-    options: &LoadOptions,
-    lake: &Lake,
+    PreparedLoad { options, lake, source, writer }: PreparedLoad<'_>,
     target: impl Into<Target>,
     password: Option<String>,
     start: StartTime,
@@ -152,7 +255,6 @@ pub async fn measure_load(
     eprintln!("Warming up for {:?}, then measuring", options.warm_up);
     let (sender, receiver) = unbounded_channel();
     let target = target.into();
-    let source = options.create_query_source(&lake.spec)?;
     let load = Load { options, source, target, password, records: sender, steps: Vec::new() };
     let end = CancellationToken::new();
     let offer_load = async {
@@ -165,7 +267,7 @@ pub async fn measure_load(
         offer_load,
         write_records(&record_path, receiver),
         commit_changes_until(
-            lake,
+            writer,
             options.commit_every,
             options.compact_every,
             options.retain_snapshots,
@@ -182,6 +284,7 @@ pub async fn measure_load(
         arguments: list_public_arguments(),
         lake_directory: std::path::absolute(&lake.directory)?,
         snapshot_count,
+        is_target_benchmark: options.is_target_benchmark(),
         start_micros: start.get_micros_after(options.warm_up),
         end_micros: steps.last().context("the load has no steps")?.end_micros,
         elapsed_seconds: measurement_start.elapsed().as_secs_f64(),
@@ -206,9 +309,10 @@ fn list_public_arguments() -> Vec<String> {
 }
 
 /// The generator of each benchmark's queries.
-pub(crate) enum QuerySource {
+enum QuerySource {
     First(Workload),
     Mixed(MixedSchedule),
+    Target(Box<TargetSchedule>),
 }
 
 struct Load<'a> {
@@ -225,12 +329,12 @@ struct Load<'a> {
 impl Load<'_> {
     /// Returns the measured steps, and the capacity if it was searched for.
     async fn offer_all_steps(mut self, start: StartTime) -> Result<(Vec<Step>, Option<u32>)> {
-        let LoadOptions { rate, warm_up, duration, search_capacity, .. } = *self.options;
+        let LoadOptions { warm_up, duration, search_capacity, .. } = *self.options;
         let mut latencies = self.offer_steps(start, warm_up, self.options.list_steps()).await?;
         if !search_capacity {
             return Ok((self.steps, None));
         }
-        let mut search = CapacitySearch::new(rate, self.options.search_factor);
+        let mut search = CapacitySearch::new(self.options.get_rate(), self.options.search_factor);
         while let Some(dashboard_rate) = search.choose_next_rate(is_sustained(latencies)) {
             eprintln!("Trying {dashboard_rate} dashboard queries a minute");
             let min_duration = Duration::from_mins(self.options.min_step_queries.into());
@@ -264,9 +368,15 @@ impl Load<'_> {
         let divisors: &[u32] = if options.ramp_up { &[16, 8, 4, 2, 1, 1, 1, 1] } else { &[1] };
         let warm_up_steps = divisors.iter().map(|divisor| RateStep {
             duration: warm_up / divisors.len() as u32,
-            dashboard_rate: options.rate / divisor,
+            dashboard_rate: options.get_rate() / divisor,
         });
         steps.splice(..0, warm_up_steps);
+        let count_queries =
+            |it: &RateStep| f64::from(it.dashboard_rate) * it.duration.as_secs_f64() / 60.0;
+        let sampled_share = match options.is_target_benchmark() {
+            true => (SAMPLED_QUERY_COUNT / steps.iter().map(count_queries).sum::<f64>()).min(1.0),
+            false => 1.0,
+        };
         let traffic = Traffic {
             steps,
             burst_interval: options.burst_every,
@@ -279,6 +389,8 @@ impl Load<'_> {
                 reuses_connections: !options.connection_per_query,
                 request_timeout: options.timeout,
                 max_refusal_retries: options.refusal_retries,
+                has_load_balancer: options.is_target_benchmark(),
+                sampled_share,
             },
             is_checked: true,
         };
@@ -301,6 +413,10 @@ impl Load<'_> {
             match &mut self.source {
                 QuerySource::First(workload) => {
                     drive_traffic(&traffic, workload, target, start, sender).await
+                }
+                QuerySource::Target(schedule) => {
+                    let arrivals = schedule.list_arrivals(&traffic, divisors.len());
+                    drive_arrivals(&traffic, arrivals, options.clients, target, start, sender).await
                 }
                 QuerySource::Mixed(schedule) => {
                     let arrivals = schedule.list_arrivals(&traffic);

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
 use shoal_bench::check::Checker;
 use shoal_bench::driver::StartTime;
@@ -12,6 +12,7 @@ use shoal_bench::host::{HostOptions, run_host};
 use shoal_bench::lake::LakeOptions;
 use shoal_bench::load::{LoadOptions, measure_load};
 use shoal_bench::monitor::Monitor;
+use shoal_bench::network::PrivateNetwork;
 use shoal_bench::nodes::{NodeDirectory, StateFile};
 use shoal_bench::options::RunOptions;
 use shoal_bench::output::{OutputDirectory, RunSummary};
@@ -119,15 +120,24 @@ enum Command {
     },
 }
 
+fn main() -> Result<ExitCode> {
+    let mut command = Command::parse();
+    let network = match &mut command {
+        Command::Run { options, .. } => options.prepare_local_zones()?,
+        _ => None,
+    };
+    run_command(command, network)
+}
+
 #[tokio::main]
-async fn main() -> Result<ExitCode> {
-    let is_success = match Command::parse() {
+async fn run_command(command: Command, network: Option<PrivateNetwork>) -> Result<ExitCode> {
+    let is_success = match command {
         Command::Run { output, checker, defer_check, options } => {
             checker.verify_installation().await?;
             let lake = options.lake.open_or_generate(CATALOG_URL)?;
             tokio::select! {
                 outcome = async {
-                    run_benchmark(&options, &lake, &output).await?;
+                    run_benchmark(&options, &lake, network.as_ref(), &output).await?;
                     if !defer_check && !options.distributed_check {
                         return check_run(&output, &checker).await;
                     }
@@ -149,9 +159,10 @@ async fn main() -> Result<ExitCode> {
                 .with_context(|| format!("cannot read {}", state_file.display()))?;
             let state: StateFile = serde_json::from_slice(&bytes)?;
             let directory: NodeDirectory = Arc::new(state.nodes.clone().into());
-            let (lake, start) = (Lake::open(&lake)?, StartTime::now());
+            ensure!(options.get_phases().is_empty(), "--phases needs `shoal-bench run`");
             output.prepare()?;
-            let load = measure_load(&options, &lake, directory, secret, start, &output);
+            let (load, start) = (options.prepare_load(&Lake::open(&lake)?)?, StartTime::now());
+            let load = measure_load(load, directory, secret, start, &output);
             let monitor = Monitor::watch_nodes(&state.nodes)?;
             let (summary, nodes) =
                 monitor.measure_during(start.instant + options.warm_up, load).await?;
@@ -189,6 +200,7 @@ async fn main() -> Result<ExitCode> {
 async fn check_run(output: &OutputDirectory, checker: &Checker) -> Result<bool> {
     let mut summary = output.read_summary()?;
     let verdict = checker
+        .adapt_to_benchmark(summary.is_target_benchmark)
         .check_answers(output, &summary.lake_directory, &output.get_record_path(), 0, 1)
         .await?;
     summary.set_verdicts(&[verdict]);

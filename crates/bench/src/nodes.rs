@@ -18,7 +18,7 @@ use crate::tls::create_tls_config;
 const HTTP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The line that a node prints once it listens, and one entry of the state file.
-#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
 pub struct NodeInfo {
     /// The ID that status documents give as `driver`.
     pub id: String,

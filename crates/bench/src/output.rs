@@ -11,6 +11,8 @@ use crate::check::Verdict;
 use crate::faults::FaultEvent;
 use crate::host::HostUsage;
 use crate::monitor::NodeUsage;
+use crate::network::PeerBytes;
+use crate::phases::Phase;
 use crate::stand_in::StoreUsage;
 
 /// Events of one action that are this close in time are one fault on several machines.
@@ -29,6 +31,7 @@ pub struct Step {
 
 /// Everything that was observed about a run, other than its requests.
 #[derive(Debug, Default, Deserialize, Serialize)]
+#[serde(default)]
 pub struct RunSummary {
     /// The arguments of `shoal-bench`.
     pub arguments: Vec<String>,
@@ -44,6 +47,14 @@ pub struct RunSummary {
     pub elapsed_seconds: f64,
     /// The periods from `start_micros` to `end_micros`.
     pub steps: Vec<Step>,
+    /// Whether the workload is one of the target benchmark's.
+    pub is_target_benchmark: bool,
+    /// The value of `--phases`.
+    pub phases: Vec<Phase>,
+    /// The number of zones, or 0. A node's zone is its index modulo this.
+    pub zone_count: usize,
+    /// The traffic between nodes, which is measured only with zones.
+    pub peer_bytes: Option<PeerBytes>,
     /// The outcome of a capacity search, in dashboard queries a minute.
     pub capacity: Option<u32>,
     /// The machines that ran nodes, if known.
@@ -88,6 +99,11 @@ impl RunSummary {
             self.start_up_seconds = self.start_up_seconds.max(host.start_up_seconds);
             self.nodes.extend(host.nodes);
             self.faults.extend(host.faults);
+            for bytes in host.peer_bytes {
+                let total = self.peer_bytes.get_or_insert_default();
+                total.same_zone += bytes.same_zone;
+                total.cross_zone += bytes.cross_zone;
+            }
             if let Some(replica) = host.replica {
                 self.add_store("stand-in replicas", replica);
             }

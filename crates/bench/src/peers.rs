@@ -44,12 +44,14 @@ pub async fn measure_trino(options: &TrinoOptions, output: &OutputDirectory) -> 
     let commits = lake.read_commit_log()?.into_iter();
     let snapshots = commits.map(|commit| (commit.table, commit.snapshot_id)).collect();
     let target = Target::Trino(Arc::new(TrinoClient::new(url, session, snapshots)?));
+    ensure!(load.get_phases().is_empty(), "--phases needs `shoal-bench run`");
+    let prepared_load = load.prepare_load(&lake)?;
     output.prepare()?;
 
     let start = StartTime::now();
     let sum_cpu_seconds = || pids.iter().copied().map(measure_cpu_seconds).sum::<f64>();
     let (mut summary, baseline_cpu_seconds) =
-        tokio::try_join!(measure_load(load, &lake, target, None, start, output), async {
+        tokio::try_join!(measure_load(prepared_load, target, None, start, output), async {
             sleep_until(start.instant + load.warm_up).await;
             Ok(sum_cpu_seconds())
         })?;

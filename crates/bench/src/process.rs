@@ -145,11 +145,14 @@ pub fn listen_for_shutdown() -> Result<impl Future<Output = ()>> {
     })
 }
 
+pub(crate) use platform::unshare_network;
 pub use platform::{list_allowed_cpus, pin_current_process};
 
 #[cfg(target_os = "linux")]
 mod platform {
-    use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+    use std::os::unix::fs::MetadataExt;
+
+    use nix::sched::{CloneFlags, CpuSet, sched_getaffinity, sched_setaffinity, unshare};
     use nix::sys::prctl::set_pdeathsig;
     use nix::unistd::{getpid, getppid};
 
@@ -194,6 +197,15 @@ mod platform {
         Ok(())
     }
 
+    /// Enters a new network namespace, as the root of a new user namespace, which needs no privileges.
+    pub(crate) fn unshare_network() -> Result<()> {
+        let owner = std::fs::metadata("/proc/self")?;
+        unshare(CloneFlags::CLONE_NEWUSER | CloneFlags::CLONE_NEWNET)?;
+        std::fs::write("/proc/self/setgroups", "deny")?;
+        std::fs::write("/proc/self/uid_map", format!("0 {} 1", owner.uid()))?;
+        Ok(std::fs::write("/proc/self/gid_map", format!("0 {} 1", owner.gid()))?)
+    }
+
     fn create_cpu_set(cpus: &[usize]) -> Result<CpuSet> {
         let mut cpu_set = CpuSet::new();
         cpus.iter().try_for_each(|&cpu| cpu_set.set(cpu))?;
@@ -212,6 +224,10 @@ mod platform {
     pub(super) fn configure_child(_command: &mut Command, cpus: &[usize]) -> Result<()> {
         ensure!(cpus.is_empty(), PINNING_ERROR);
         Ok(())
+    }
+
+    pub(crate) fn unshare_network() -> Result<()> {
+        bail!("network namespaces require Linux")
     }
 
     /// Fails: only Linux has affinity masks.

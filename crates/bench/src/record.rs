@@ -39,11 +39,47 @@ impl Class {
     }
 }
 
+/// One of the three kinds of dashboard traffic in the target benchmark.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum TargetWorkload {
+    /// Customers' pages, each for one shipper.
+    Portal,
+    /// Repeating dashboards with several viewers.
+    Wallboard,
+    /// Sessions that change one filter, grouping or range at a time.
+    Drilldown,
+}
+
+impl TargetWorkload {
+    pub(crate) const ALL: [Self; 3] = [Self::Portal, Self::Wallboard, Self::Drilldown];
+
+    /// Returns its queries a minute in the full load.
+    pub(crate) fn get_full_rate(self) -> u32 {
+        match self {
+            Self::Portal => 12_000,
+            Self::Wallboard => 6000,
+            Self::Drilldown => 2000,
+        }
+    }
+
+    pub(crate) fn get_name(self) -> &'static str {
+        match self {
+            Self::Portal => "portal",
+            Self::Wallboard => "wallboard",
+            Self::Drilldown => "drilldown",
+        }
+    }
+}
+
 /// One request and its reply.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct RequestRecord {
     /// The workload class.
     pub class: Class,
+    /// The workload of a dashboard query of the target benchmark.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub workload: Option<TargetWorkload>,
     /// The user, unless it is the one that is named after `class`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub user: Option<String>,
@@ -71,6 +107,9 @@ pub struct RequestRecord {
     pub columns: Vec<Column>,
     /// The result, in PostgreSQL's text format.
     pub rows: Vec<Vec<Option<String>>>,
+    /// Whether the answer is outside the driver's sample, and so has no rows and no snapshots.
+    #[serde(default)]
+    pub is_answer_discarded: bool,
     /// Why there is no answer.
     pub error: Option<RequestError>,
     /// The duration of each attempt that ended in the busy error.
@@ -86,6 +125,14 @@ pub struct RequestRecord {
 impl RequestRecord {
     pub(crate) fn get_user(&self) -> &str {
         self.user.as_deref().unwrap_or(self.class.get_user())
+    }
+
+    /// Returns the template's name, after the workload's if there is one.
+    pub(crate) fn get_series_name(&self) -> String {
+        match self.workload {
+            Some(workload) => format!("{}/{}", workload.get_name(), self.template),
+            None => self.template.clone(),
+        }
     }
 
     /// Returns whether the request ended in the busy error without having been accepted.

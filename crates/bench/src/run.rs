@@ -1,20 +1,23 @@
 //! A whole benchmark: the stand-in and the load on this machine, and nodes on this one or others.
 
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use itertools::Itertools;
 use shoal_lake::Lake;
 use tokio::time::{sleep, sleep_until};
 
 use crate::driver::StartTime;
-use crate::exchange::{Exchange, MachineState, RECORD_PATH, RETRY_PERIOD, RunState};
+use crate::exchange::{Exchange, MachineState, RECORD_PATH, RETRY_PERIOD, RunState, list_nodes};
 use crate::host::{Host, HostUsage, assign_cpus};
 use crate::lake::copy_lake;
 use crate::launcher::Machine;
-use crate::load::measure_load;
-use crate::nodes::{NodeDirectory, NodeInfo};
+use crate::load::{PreparedLoad, measure_load};
+use crate::network::{
+    BRIDGE_ADDRESS, FIRST_PORT, PacketFilter, PrivateNetwork, Topology, ZoneHost, ZoneNamespaces,
+};
+use crate::nodes::NodeDirectory;
 use crate::options::RunOptions;
 use crate::output::{OutputDirectory, RunSummary, recreate_directory};
 use crate::process::{list_allowed_cpus, pin_current_process};
@@ -27,16 +30,18 @@ const START_DELAY_MICROS: i64 = 3_000_000;
 const DIRECTORY_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Runs the benchmark on a copy of `lake`, and leaves its record and summary in `output`.
+/// `network` is the result of [`RunOptions::prepare_local_zones`].
 pub async fn run_benchmark(
     options: &RunOptions,
     lake: &Lake,
+    network: Option<&PrivateNetwork>,
     output: &OutputDirectory,
 ) -> Result<()> {
-    options.faults.plan_faults(options.load.get_duration(), options.nodes.get())?;
-    options.load.create_query_source(&lake.spec)?;
+    options.plan_faults()?;
     output.prepare()?;
     let store_root = recreate_directory(&output.path.join("stand-in"))?;
     let lake = copy_lake(lake, &create_buckets(&store_root)?)?;
+    let load = options.load.prepare_load(&lake)?;
     let local_node_count = if options.machines.is_some() { 0 } else { options.nodes.get() };
     let (cpu_sets, harness_cpus) = assign_cpus(options, local_node_count)?;
     let allowed_cpus = options.pin.then(list_allowed_cpus).transpose()?;
@@ -45,11 +50,17 @@ pub async fn run_benchmark(
         pin_current_process(&harness_cpus)?;
     }
 
-    let store = StandInProcess::start(options, &store_root).await?;
-    let run = Run { options, lake, store, output };
+    let (zones, store_ip) = match network {
+        Some(network) => {
+            (ZoneNamespaces::create(network, options.get_zone_count()).await?, BRIDGE_ADDRESS)
+        }
+        None => (ZoneNamespaces::default(), Ipv4Addr::LOCALHOST),
+    };
+    let store = StandInProcess::start(options, &store_root, store_ip).await?;
+    let run = Run { options, store, output };
     let (mut summary, hosts) = match options.machines {
-        Some(machine_count) => run.use_other_machines(machine_count.get()).await?,
-        None => run.use_this_machine(cpu_sets).await?,
+        Some(machine_count) => run.use_other_machines(load, machine_count.get()).await?,
+        None => run.use_this_machine(load, &zones.hosts, cpu_sets).await?,
     };
     summary.add_hosts(hosts);
     output.write_summary(&summary)?;
@@ -59,7 +70,6 @@ pub async fn run_benchmark(
 
 struct Run<'a> {
     options: &'a RunOptions,
-    lake: Lake,
     store: StandInProcess,
     output: &'a OutputDirectory,
 }
@@ -67,21 +77,41 @@ struct Run<'a> {
 impl Run<'_> {
     async fn use_this_machine(
         &self,
+        load: PreparedLoad<'_>,
+        zone_hosts: &[ZoneHost],
         cpu_sets: Vec<Vec<usize>>,
     ) -> Result<(RunSummary, Vec<HostUsage>)> {
         let Self { options, store, output, .. } = self;
-        let host =
-            Host::start(options, Machine::default(), store.get_address(), cpu_sets, output).await?;
+        let first_port = (!zone_hosts.is_empty()).then_some(FIRST_PORT);
+        let machine = Machine { first_port, ..Default::default() };
+        let mut host =
+            Host::start(options, machine, zone_hosts, store.get_address(), cpu_sets, output)
+                .await?;
+        let topology = self.create_topology(&host.cluster.get_directory())?;
+        if let Some(topology) = &topology {
+            for (zone, ZoneHost { namespace, .. }) in zone_hosts.iter().cloned().enumerate() {
+                host.filters
+                    .push(PacketFilter::install(topology, Some(zone), Some(namespace)).await?);
+            }
+        }
         let start = StartTime::now();
-        let load = self.offer_load(host.cluster.get_directory(), start);
+        let load = self.offer_load(load, host.cluster.get_directory(), topology.as_ref(), start);
         let (summary, usage) = host.measure_during(start, load).await?;
         host.cluster.stop().await;
         Ok((summary, vec![usage]))
     }
 
-    async fn use_other_machines(&self, count: usize) -> Result<(RunSummary, Vec<HostUsage>)> {
+    async fn use_other_machines(
+        &self,
+        load: PreparedLoad<'_>,
+        count: usize,
+    ) -> Result<(RunSummary, Vec<HostUsage>)> {
         eprintln!("Waiting for `shoal-bench host` on {count} machines");
-        let exchange = Exchange::connect(&self.store.get_address().to_string()).await?;
+        let exchange = Exchange::connect(
+            &self.store.get_address().to_string(),
+            self.options.load.get_phases(),
+        )
+        .await?;
         let machines = exchange.wait_for_machines(count, |_| true).await?;
         let expected = self.options.describe_shared_options();
         for (index, MachineState { shared_options, .. }) in machines.iter().enumerate() {
@@ -92,6 +122,7 @@ impl Run<'_> {
         }
 
         let directory: NodeDirectory = Arc::new(list_nodes(machines).into());
+        let topology = self.create_topology(&directory)?;
         let follow_replacements = async {
             loop {
                 sleep(DIRECTORY_REFRESH_INTERVAL).await;
@@ -101,7 +132,12 @@ impl Run<'_> {
         };
         let start_micros = get_wall_clock_micros() + START_DELAY_MICROS;
         exchange.publish_run(RunState { start_micros, has_ended: false }).await?;
-        let load = self.offer_load(directory.clone(), StartTime::from_wall_clock(start_micros));
+        let load = self.offer_load(
+            load,
+            directory.clone(),
+            topology.as_ref(),
+            StartTime::from_wall_clock(start_micros),
+        );
         let summary = tokio::select! {
             outcome = follow_replacements => return outcome,
             summary = load => summary?,
@@ -116,20 +152,37 @@ impl Run<'_> {
         Ok((summary, machines.into_iter().filter_map(|state| state.usage).collect()))
     }
 
-    async fn offer_load(&self, directory: NodeDirectory, start: StartTime) -> Result<RunSummary> {
-        let Self { options, lake, store, output } = self;
-        let password = options.secret.clone();
-        let load = measure_load(&options.load, lake, directory, password, start, output);
-        let (mut summary, baseline) = tokio::try_join!(load, async {
-            sleep_until(start.instant + options.load.warm_up).await;
-            store.measure_usage().await
-        })?;
+    async fn offer_load(
+        &self,
+        load: PreparedLoad<'_>,
+        directory: NodeDirectory,
+        topology: Option<&Topology>,
+        start: StartTime,
+    ) -> Result<RunSummary> {
+        let Self { options, store, output } = self;
+        let (phases, measurement_start) =
+            (options.load.get_phases(), start.instant + options.load.warm_up);
+        let (mut summary, baseline, (), _filter) = tokio::try_join!(
+            measure_load(load, directory, options.secret.clone(), start, output),
+            async {
+                sleep_until(measurement_start).await;
+                store.measure_usage().await
+            },
+            store.follow_phases(phases, measurement_start, None),
+            async {
+                let Some(topology) = topology else { return Ok(None) };
+                let filter = PacketFilter::install(topology, None, None).await?;
+                filter.follow_phases(phases, measurement_start).await.map(|()| Some(filter))
+            },
+        )?;
         summary.add_store("stand-in", store.measure_usage().await?.subtract(&baseline));
-        Ok(summary)
+        Ok(RunSummary { phases: phases.into(), zone_count: options.get_zone_count(), ..summary })
     }
-}
 
-fn list_nodes(machines: Vec<MachineState>) -> Vec<NodeInfo> {
-    let nodes = machines.into_iter().flat_map(|machine| machine.nodes);
-    nodes.sorted_by_key(|(index, _)| *index).map(|(_, node)| node).collect()
+    /// Returns `None` for a run without zones.
+    fn create_topology(&self, directory: &NodeDirectory) -> Result<Option<Topology>> {
+        let zone_count = self.options.get_zone_count();
+        let create = || Topology::new(&directory.read(), zone_count, self.store.get_address());
+        (zone_count > 0).then(create).transpose()
+    }
 }

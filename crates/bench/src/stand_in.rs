@@ -10,9 +10,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use reqwest::Method;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
+use tokio::time::{Instant, sleep_until};
 
 use crate::exchange;
 use crate::host::resolve_address;
@@ -21,6 +22,7 @@ use crate::launcher::{LaunchOptions, get_listen_ip};
 use crate::nodes::HttpClient;
 use crate::options::RunOptions;
 use crate::output::{OutputDirectory, recreate_directory};
+use crate::phases::{FAILED_ZONE, Phase, PhaseKind};
 use crate::process::Process;
 
 /// Where nodes read the lake.
@@ -31,7 +33,7 @@ pub(crate) const LAKE_PATH: &str = "lake/warehouse";
 const LEDGER_URL: &str = "s3://ledger/shoal";
 
 /// Long, because a timeout ends the run and the machine may be overloaded.
-const COUNTERS_TIMEOUT: Duration = Duration::from_secs(60);
+const ADMIN_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The stand-in of a benchmark.
 #[derive(Clone, Debug, clap::Args)]
@@ -88,6 +90,11 @@ pub fn create_launch_options(address: SocketAddr) -> LaunchOptions {
     }
 }
 
+/// Returns the URL of the REST catalog of the stand-in on `address`.
+pub(crate) fn format_rest_catalog_url(address: SocketAddr) -> String {
+    format!("http://{address}/_iceberg/{LAKE_PATH}")
+}
+
 /// A `shoal-store` process. Being separate from the driver, its CPU time can be told apart.
 pub(crate) struct StandInProcess {
     process: Process,
@@ -104,11 +111,15 @@ pub(crate) struct StoreUsage {
 }
 
 impl StandInProcess {
-    /// Starts the stand-in that holds all objects.
-    pub(crate) async fn start(options: &RunOptions, root: &Path) -> Result<Self> {
+    /// Starts the stand-in that holds all objects, on `--stand-in` or else on `default_ip`.
+    pub(crate) async fn start(
+        options: &RunOptions,
+        root: &Path,
+        default_ip: Ipv4Addr,
+    ) -> Result<Self> {
         let address = match &options.stand_in.stand_in {
             Some(text) => resolve_address(text)?,
-            None => (Ipv4Addr::LOCALHOST, 0).into(),
+            None => (default_ip, 0).into(),
         };
         let listen = SocketAddr::new(get_listen_ip(address.ip()), address.port());
         let mut store = Self::spawn(options, root, &[format!("--listen={listen}")]).await?;
@@ -168,11 +179,48 @@ impl StandInProcess {
         Ok(self.measure_usage().await?.subtract(&baseline))
     }
 
+    /// Changes the profile during `phases`, whose times count from `start`. `zone` is that of a
+    /// replica's machine.
+    pub(crate) async fn follow_phases(
+        &self,
+        phases: &[Phase],
+        start: Instant,
+        zone: Option<usize>,
+    ) -> Result<()> {
+        for phase in phases {
+            let changes = match phase.kind {
+                PhaseKind::SlowNodes => json!({"straggler_probability": 0.01}),
+                PhaseKind::Brownout => {
+                    json!({"duration_factor": 3, "unavailable_probability": 0.05})
+                }
+                // A replica is on its nodes' side of the partition, but stands for the remote store.
+                PhaseKind::ZoneSilent if zone == Some(FAILED_ZONE) => json!({"outage": "hang"}),
+                _ => continue,
+            };
+            let profile = self.send_admin_request("profile", None).await?;
+            sleep_until(start + phase.start).await;
+            self.send_admin_request("profile", Some(changes)).await?;
+            sleep_until(start + phase.get_end()).await;
+            self.send_admin_request("profile", Some(profile)).await?;
+        }
+        Ok(())
+    }
+
+    /// Sends a PUT if there is a `body`, and otherwise a GET.
+    async fn send_admin_request(&self, endpoint: &str, body: Option<Value>) -> Result<Value> {
+        let (address, path) = (self.address.to_string(), format!("/_shoal/{endpoint}"));
+        let http = HttpClient::new()?;
+        let request = match body {
+            Some(body) => http.create_request(Method::PUT, &address, &path).json(&body),
+            None => http.create_request(Method::GET, &address, &path),
+        };
+        let send =
+            async { request.timeout(ADMIN_TIMEOUT).send().await?.error_for_status()?.json().await };
+        send.await.with_context(|| format!("the request for the stand-in's {endpoint} failed"))
+    }
+
     pub(crate) async fn measure_usage(&self) -> Result<StoreUsage> {
-        let (http, address) = (HttpClient::new()?, self.address.to_string());
-        let request = http.create_request(Method::GET, &address, "/_shoal/counters");
-        let response = request.timeout(COUNTERS_TIMEOUT).send().await;
-        let document = response.context("cannot read the stand-in's counters")?.json().await?;
+        let document = self.send_admin_request("counters", None).await?;
         let mut counters = BTreeMap::from_iter(flatten_numbers("", &document));
         counters.retain(|name, _| !name.starts_with(&format!("buckets.{}.", exchange::BUCKET)));
         Ok(StoreUsage { cpu_seconds: self.process.measure_cpu_seconds(), counters })

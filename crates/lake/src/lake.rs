@@ -78,6 +78,11 @@ impl Lake {
             .with_context(|| format!("{url} is outside the lake's location {}", self.location))
     }
 
+    pub(crate) fn open_file(&self, url: &str) -> Result<fs::File> {
+        let path = self.directory.join(self.get_relative_path(url)?);
+        fs::File::open(&path).with_context(|| format!("cannot open {}", path.display()))
+    }
+
     pub(crate) fn read_file(&self, url: &str) -> Result<Vec<u8>> {
         let path = self.directory.join(self.get_relative_path(url)?);
         fs::read(&path).with_context(|| format!("cannot read {}", path.display()))
@@ -89,6 +94,13 @@ impl Lake {
         create_parent_directory(&path)?;
         fs::write(&path, content).with_context(|| format!("cannot write {}", path.display()))?;
         Ok(self.format_url(relative_path))
+    }
+
+    /// Creates `url` as a hard link to `source_url`.
+    pub(crate) fn link_file(&self, source_url: &str, url: &str) -> Result<()> {
+        let path = self.directory.join(self.get_relative_path(url)?);
+        fs::hard_link(self.directory.join(self.get_relative_path(source_url)?), &path)
+            .with_context(|| format!("cannot create {}", path.display()))
     }
 
     /// Creates or replaces a file atomically. Calls must not overlap.

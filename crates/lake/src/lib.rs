@@ -18,6 +18,7 @@ mod iceberg;
 mod lake;
 mod mixed;
 mod spec;
+mod target_benchmark;
 mod workload;
 mod writer;
 
@@ -25,5 +26,6 @@ pub use commit_log::{CommitRecord, DeleteRecord, Operation};
 pub use lake::Lake;
 pub use mixed::{MixedWorkload, REFRESH_INTERVAL, TemplateCase, TemplateSet};
 pub use spec::{Aliases, Benchmark, KeyDistribution, LakeSpec};
+pub use target_benchmark::{DrilldownSession, PageSet, PortalWorkload};
 pub use workload::{DASHBOARD_COUNT, PANEL_COUNT, Workload, WorkloadMode, WorkloadQuery};
 pub use writer::LakeWriter;

@@ -10,13 +10,16 @@ use crate::freight::shipments::{self, SHIPMENT_ID_FIELD_ID, ShipmentRange};
 use crate::generator::FactTables;
 use crate::iceberg::{DataFile, Table, read_data_file};
 use crate::lake::Lake;
-use crate::mixed;
 use crate::spec::{Benchmark, END_MICROS, MICROS_PER_HOUR, NEWEST_DAY, Random};
+use crate::{mixed, target_benchmark};
 
 /// Every commit of `shipments` whose sequence number is a multiple of this is an overwrite.
 const OVERWRITE_PERIOD: i64 = 5;
 /// An overwrite changes one of this many newest partitions.
 const OVERWRITTEN_DAYS: u32 = 3;
+
+/// The snapshots that each table has at the start of the target benchmark.
+const TARGET_SNAPSHOT_COUNT: usize = 8000;
 
 /// The live writer. A lake must have at most one at a time, and it must be reopened after an
 /// error. The sequence of changes depends only on the seed and on the calls made so far.
@@ -24,6 +27,8 @@ const OVERWRITTEN_DAYS: u32 = 3;
 pub struct LakeWriter {
     lake: Lake,
     tables: FactTables,
+    /// Only the target benchmark changes these.
+    dimensions: Option<Vec<Table>>,
     next_shipment_id: i64,
 }
 
@@ -35,12 +40,28 @@ impl LakeWriter {
         let max_ids =
             files.iter().filter_map(|file| file.get_long_upper_bound(SHIPMENT_ID_FIELD_ID));
         let next_shipment_id = max_ids.fold(lake.spec.shipment_rows as i64, i64::max) + 1;
-        Ok(Self { lake: lake.clone(), tables, next_shipment_id })
+        Ok(Self { lake: lake.clone(), tables, dimensions: None, next_shipment_id })
+    }
+
+    /// Opens a writer of the target benchmark's changes, and extends the history of each table to
+    /// 8,000 snapshots.
+    pub fn open_for_target(lake: &Lake) -> Result<Self> {
+        let is_mixed = lake.spec.benchmark == Benchmark::Mixed;
+        ensure!(is_mixed, "the target benchmark needs a lake generated with --mixed");
+        let (mut writer, mut dimensions) =
+            (Self::open(lake)?, target_benchmark::open_dimensions(lake)?);
+        for table in writer.tables.get_tables().into_iter().chain(&mut dimensions) {
+            table.extend_history(TARGET_SNAPSHOT_COUNT)?;
+        }
+        Ok(Self { dimensions: Some(dimensions), ..writer })
     }
 
     /// Makes the next change of the standard mix: four appends, each of about a tenth of a
     /// mean-sized file, to one overwrite. A mixed lake has its own cycle, which includes compactions.
     pub fn commit_next_change(&mut self) -> Result<Vec<CommitRecord>> {
+        if let Some(dimensions) = &mut self.dimensions {
+            return target_benchmark::commit_next_change(&self.lake, &mut self.tables, dimensions);
+        }
         if self.lake.spec.benchmark == Benchmark::Mixed {
             return mixed::commit_next_change(&self.lake, &mut self.tables);
         }

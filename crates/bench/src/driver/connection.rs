@@ -7,7 +7,10 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
 use tokio_postgres::config::SslMode;
+use tokio_postgres::tls::MakeTlsConnect;
 use tokio_postgres::{AsyncMessage, Client, Config, Error, SimpleQueryMessage};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_util::task::AbortOnDropHandle;
@@ -35,13 +38,15 @@ pub(super) struct Connection {
 
 impl Connection {
     async fn open(address: &str, user: &str, pool: &ConnectionPool) -> Result<Self, Error> {
-        let mut config: Config = format!("postgresql://{user}@{address}/shoal").parse()?;
-        if let Some(password) = &pool.options.password {
-            config.password(password);
-        }
-        let has_tls = pool.options.ca_certificate.is_some();
-        config.ssl_mode(if has_tls { SslMode::Require } else { SslMode::Disable });
-        let (client, mut connection) = config.connect(pool.tls.clone()).await?;
+        let config = pool.create_config(address, user)?;
+        Ok(Self::start(config.connect(pool.tls.clone()).await?))
+    }
+
+    fn start<S, T>((client, mut connection): (Client, tokio_postgres::Connection<S, T>)) -> Self
+    where
+        S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        T: AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    {
         let current_slot = Arc::<Mutex<QueryIdSlot>>::default();
         let slot = current_slot.clone();
         // This task also forwards the rows, so a notice is stored before any row that follows it.
@@ -55,7 +60,11 @@ impl Connection {
                 }
             }
         });
-        Ok(Self { client, current_slot, _reader: AbortOnDropHandle::new(reader) })
+        Self { client, current_slot, _reader: AbortOnDropHandle::new(reader) }
+    }
+
+    pub(super) fn is_closed(&self) -> bool {
+        self.client.is_closed()
     }
 
     /// Runs `sql` as a simple query and collects every row.
@@ -106,10 +115,30 @@ impl ConnectionPool {
         Ok(Self { options, tls, idle: Mutex::default() })
     }
 
+    fn create_config(&self, address: &str, user: &str) -> Result<Config, Error> {
+        let mut config: Config = format!("postgresql://{user}@{address}/shoal").parse()?;
+        if let Some(password) = &self.options.password {
+            config.password(password);
+        }
+        let has_tls = self.options.ca_certificate.is_some();
+        config.ssl_mode(if has_tls { SslMode::Require } else { SslMode::Disable });
+        Ok(config)
+    }
+
+    /// Starts a session on `stream`, which does not become part of this pool.
+    pub(super) async fn log_in(&self, stream: TcpStream, user: &str) -> anyhow::Result<Connection> {
+        stream.set_nodelay(true)?;
+        let address = stream.peer_addr()?;
+        let host = address.ip().to_string();
+        let tls = MakeTlsConnect::<TcpStream>::make_tls_connect(&mut self.tls.clone(), &host)?;
+        let config = self.create_config(&address.to_string(), user)?;
+        Ok(Connection::start(config.connect_raw(stream, tls).await?))
+    }
+
     pub(super) async fn acquire(&self, address: &str, user: &str) -> Result<Connection, Error> {
         let idle = self.idle.lock().get_mut(&(address.to_owned(), user.to_owned())).and_then(
             |connections| {
-                connections.retain(|connection| !connection.client.is_closed());
+                connections.retain(|connection| !connection.is_closed());
                 connections.pop()
             },
         );

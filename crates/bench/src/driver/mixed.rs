@@ -52,7 +52,8 @@ impl MixedSchedule {
                 Event::Refresh { dashboard_index } => (
                     Class::Dashboard,
                     None,
-                    self.workload.generate_refresh(dashboard_index, elapsed),
+                    self.workload
+                        .generate_refresh(dashboard_index, Duration::from_secs(elapsed.as_secs())),
                 ),
                 Event::PanelQuery => {
                     let query = self.workload.generate_panel_query(self.panel_query_count, elapsed);
@@ -66,7 +67,7 @@ impl MixedSchedule {
                     (Class::Analyst, Some(user), vec![query])
                 }
             };
-            Arrival { time, class, user, queries }
+            Arrival { time, class, workload: None, user, queries }
         })
     }
 

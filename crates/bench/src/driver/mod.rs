@@ -1,10 +1,12 @@
 //! The open-loop load driver: each request starts at its scheduled time, whatever happened to the
 //! earlier ones, so a slow cluster cannot lower the load that it is measured under.
 
+mod balancer;
 mod connection;
 mod mixed;
 mod request;
 mod schedule;
+mod target;
 #[cfg(test)]
 mod tests;
 mod trino;
@@ -25,9 +27,10 @@ use tokio::time::{Instant, sleep_until};
 pub(crate) use self::mixed::{MixedSchedule, list_analyst_users};
 pub use self::request::ClientOptions;
 use self::request::ClusterClient;
+pub(crate) use self::target::TargetSchedule;
 pub use self::trino::TrinoClient;
 use crate::nodes::NodeDirectory;
-use crate::record::{Class, RequestRecord, get_wall_clock_micros};
+use crate::record::{Class, RequestRecord, TargetWorkload, get_wall_clock_micros};
 
 /// A period in which dashboards arrive at one mean rate.
 #[derive(Clone, Copy, Debug)]
@@ -132,6 +135,7 @@ impl Client {
 pub(crate) struct Arrival {
     time: Duration,
     class: Class,
+    workload: Option<TargetWorkload>,
     /// Replaces the user that is named after `class`.
     user: Option<String>,
     queries: Vec<WorkloadQuery>,
@@ -163,7 +167,7 @@ pub async fn drive_traffic(
         };
         // Nodes take turns, so a fixed order would tie each template to the same few nodes.
         queries.shuffle(&mut random);
-        Arrival { time, class, user: None, queries }
+        Arrival { time, class, workload: None, user: None, queries }
     });
     drive_arrivals(traffic, arrivals, None, target.into(), start, records).await
 }
@@ -182,7 +186,7 @@ pub(crate) async fn drive_arrivals(
 ) -> Result<()> {
     let client = Client::new(target, traffic)?;
     let mut requests = JoinSet::new();
-    for Arrival { mut time, class, user, queries } in arrivals {
+    for Arrival { mut time, class, workload, user, queries } in arrivals {
         if let Some(client_count) = client_count {
             while requests.len() >= client_count.get()
                 && let Some(outcome) = requests.join_next().await
@@ -199,6 +203,7 @@ pub(crate) async fn drive_arrivals(
         for query in queries {
             let record = RequestRecord {
                 class,
+                workload,
                 user: user.clone(),
                 template: query.template,
                 sql: query.sql,
@@ -228,8 +233,10 @@ async fn run_request(
         }
         Client::Shoal { client, is_checked } => {
             client.execute_request(&mut record).await;
+            client.discard_unsampled_answer(&mut record);
             if is_checked
                 && record.error.is_none()
+                && !record.is_answer_discarded
                 && let Err(error) = client.complete_record(&mut record).await
             {
                 // The answer stays in the record, where the checker fails it as unverifiable.

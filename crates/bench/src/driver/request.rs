@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
 use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::error::{DbError, Severity, SqlState};
 
+use super::balancer::LoadBalancer;
 use super::connection::{Answer, ConnectionPool, QueryIdSlot};
 use crate::nodes::{HttpClient, NodeDirectory, NodeInfo};
 use crate::record::{BUSY_CODE, Column, RequestError, RequestRecord, get_wall_clock_micros};
@@ -21,6 +23,10 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// How many nodes are asked for an answer's snapshots and types, and for how long each.
 const MAX_LOOKUP_ATTEMPTS: usize = 10;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
+/// The number of each template's first answers that are kept whatever the sampled share.
+const MIN_SAMPLED_ANSWERS: usize = 50;
+/// The SQLSTATE that client libraries give a broken connection.
+const CONNECTION_FAILURE_CODE: &str = "08006";
 
 /// How clients log in and retry.
 #[derive(Clone, Debug)]
@@ -35,6 +41,10 @@ pub struct ClientOptions {
     pub request_timeout: Duration,
     /// How often a refused query is resubmitted, without a delay.
     pub max_refusal_retries: usize,
+    /// If true, clients are behind a load balancer, and a broken connection fails its query.
+    pub has_load_balancer: bool,
+    /// The share of the answers that are kept for the checker.
+    pub sampled_share: f64,
 }
 
 impl Default for ClientOptions {
@@ -45,6 +55,8 @@ impl Default for ClientOptions {
             reuses_connections: true,
             request_timeout: Duration::from_secs(60),
             max_refusal_retries: 0,
+            has_load_balancer: false,
+            sampled_share: 1.0,
         }
     }
 }
@@ -55,6 +67,8 @@ pub(super) struct ClusterClient {
     options: ClientOptions,
     pool: ConnectionPool,
     http: HttpClient,
+    balancer: Option<LoadBalancer>,
+    answer_counts_by_template: Mutex<HashMap<String, usize>>,
     /// Separate rotations, so that lookups do not skew the spread of queries over the nodes.
     query_rotation: AtomicUsize,
     lookup_rotation: AtomicUsize,
@@ -65,10 +79,15 @@ pub(super) struct ClusterClient {
 
 impl ClusterClient {
     pub(super) fn new(directory: NodeDirectory, options: ClientOptions) -> Result<Self> {
+        let http = HttpClient::with_ca_certificate(options.ca_certificate.as_deref())?;
         Ok(Self {
+            balancer: options
+                .has_load_balancer
+                .then(|| LoadBalancer::new(directory.clone(), http.clone())),
+            answer_counts_by_template: Mutex::default(),
             directory,
             pool: ConnectionPool::new(options.clone())?,
-            http: HttpClient::with_ca_certificate(options.ca_certificate.as_deref())?,
+            http,
             options,
             query_rotation: AtomicUsize::new(0),
             lookup_rotation: AtomicUsize::new(0),
@@ -80,8 +99,13 @@ impl ClusterClient {
     pub(super) async fn execute_request(&self, record: &mut RequestRecord) {
         let slot = QueryIdSlot::default();
         record.submitted_micros = get_wall_clock_micros();
-        let outcome =
-            timeout(self.options.request_timeout, self.retry_until_reply(record, &slot)).await;
+        let request = async {
+            match &self.balancer {
+                Some(balancer) => self.send_through_balancer(balancer, record, &slot).await,
+                None => self.retry_until_reply(record, &slot).await,
+            }
+        };
+        let outcome = timeout(self.options.request_timeout, request).await;
         record.finished_micros = get_wall_clock_micros();
         record.query_id = slot.lock().take();
         match outcome {
@@ -99,12 +123,28 @@ impl ClusterClient {
         }
     }
 
+    /// Drops the rows of an answer unless it is sampled. No node can know the sample in advance.
+    pub(super) fn discard_unsampled_answer(&self, record: &mut RequestRecord) {
+        if record.error.is_some() {
+            return;
+        }
+        let mut counts = self.answer_counts_by_template.lock();
+        let answer_count = counts.entry(record.template.clone()).or_default();
+        *answer_count += 1;
+        if *answer_count > MIN_SAMPLED_ANSWERS && !rand::random_bool(self.options.sampled_share) {
+            (record.columns, record.rows) = Default::default();
+            record.is_answer_discarded = true;
+        }
+    }
+
     /// Adds the snapshots and column types that the checker needs to an answered request.
     pub(super) async fn complete_record(&self, record: &mut RequestRecord) -> Result<()> {
         let query_id = record.query_id.clone().ok_or(anyhow!("no query_id notice arrived"))?;
         let mut error = anyhow!("no lookup was attempted");
         for _ in 0..MAX_LOOKUP_ATTEMPTS {
-            let node = self.choose_node(&self.lookup_rotation, None);
+            let nodes = self.balancer.iter().flat_map(LoadBalancer::list_eligible_nodes);
+            let node = nodes.choose(&mut rand::rng());
+            let node = node.unwrap_or_else(|| self.choose_node(&self.lookup_rotation, None));
             match timeout(LOOKUP_TIMEOUT, self.look_up(&node, &query_id, record)).await {
                 Ok(Ok(())) => return Ok(()),
                 Ok(Err(cause)) => error = cause,
@@ -145,19 +185,63 @@ impl ClusterClient {
                 Err(error) => error,
             };
             if let Some(reply) = error.as_db_error().filter(|reply| !is_shutdown_notice(reply)) {
-                let code = reply.code().code().to_owned();
-                if code == BUSY_CODE && slot.lock().is_none() {
-                    record.refusal_micros.push(get_wall_clock_micros() - start_micros);
-                    if record.refusal_micros.len() <= self.options.max_refusal_retries {
-                        continue;
-                    }
-                }
-                return Err(RequestError { code, message: reply.message().to_owned() });
+                self.handle_error_reply(reply, start_micros, record, slot)?;
+                continue;
             }
             if record.nodes_tried.len() >= self.directory.read().len() {
                 sleep(RETRY_DELAY).await;
             }
         }
+    }
+
+    /// Sends the query as an ordinary application does, which neither reattaches nor resubmits.
+    async fn send_through_balancer(
+        &self,
+        balancer: &LoadBalancer,
+        record: &mut RequestRecord,
+        slot: &QueryIdSlot,
+    ) -> Result<Answer, RequestError> {
+        let create_error =
+            |message| RequestError { code: CONNECTION_FAILURE_CODE.to_owned(), message };
+        let user = record.get_user().to_owned();
+        loop {
+            let start_micros = get_wall_clock_micros();
+            let session =
+                balancer.acquire_session(&user, &self.pool, &mut record.nodes_tried).await;
+            let session = session.map_err(|error| create_error(format!("{error:#}")))?;
+            let query = session.connection.run_query(&record.sql, slot);
+            let outcome = (session.shutdown.run_until_cancelled(query).await).ok_or_else(|| {
+                create_error("the load balancer closed the connection".to_owned())
+            })?;
+            if self.options.reuses_connections && !outcome.as_ref().is_err_and(is_connection_fatal)
+            {
+                balancer.release_session(&user, session);
+            }
+            let error = match outcome {
+                Ok(answer) => return Ok(answer),
+                Err(error) => error,
+            };
+            let reply = error.as_db_error().ok_or_else(|| create_error(error.to_string()))?;
+            self.handle_error_reply(reply, start_micros, record, slot)?;
+        }
+    }
+
+    /// Returns `Ok` if `reply` is a refusal after which the query is to be resubmitted.
+    fn handle_error_reply(
+        &self,
+        reply: &DbError,
+        start_micros: i64,
+        record: &mut RequestRecord,
+        slot: &QueryIdSlot,
+    ) -> Result<(), RequestError> {
+        let code = reply.code().code().to_owned();
+        if code == BUSY_CODE && slot.lock().is_none() {
+            record.refusal_micros.push(get_wall_clock_micros() - start_micros);
+            if record.refusal_micros.len() <= self.options.max_refusal_retries {
+                return Ok(());
+            }
+        }
+        Err(RequestError { code, message: reply.message().to_owned() })
     }
 
     async fn look_up(&self, node: &NodeInfo, id: &str, record: &mut RequestRecord) -> Result<()> {

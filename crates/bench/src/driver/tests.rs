@@ -39,7 +39,7 @@ async fn write_messages(stream: &mut TcpStream, messages: &[Message]) {
 /// Returns its record and the statements that the nodes received.
 async fn execute_request(
     replies: [&'static [Message]; 2],
-    max_refusal_retries: usize,
+    options: ClientOptions,
 ) -> (RequestRecord, Vec<String>) {
     let statements = Arc::new(Mutex::new(Vec::new()));
     let directory = NodeDirectory::default();
@@ -61,7 +61,6 @@ async fn execute_request(
         });
     }
     let mut record = RequestRecord { sql: "SELECT 7".to_owned(), ..Default::default() };
-    let options = ClientOptions { max_refusal_retries, ..Default::default() };
     let client = ClusterClient::new(directory, options).unwrap();
     client.execute_request(&mut record).await;
     (record, statements.lock().clone())
@@ -69,7 +68,7 @@ async fn execute_request(
 
 #[tokio::test]
 async fn resubmits_a_query_that_was_not_accepted() {
-    let (record, statements) = execute_request([&[], ANSWER], 0).await;
+    let (record, statements) = execute_request([&[], ANSWER], Default::default()).await;
     assert_eq!(statements, ["SELECT 7", "SELECT 7"]);
     assert_eq!(record.query_id.as_deref(), Some("q1"));
     assert!(record.error.is_none() && !record.is_reattached);
@@ -77,7 +76,8 @@ async fn resubmits_a_query_that_was_not_accepted() {
 
 #[tokio::test]
 async fn reattaches_to_an_accepted_query_and_discards_partial_rows() {
-    let (record, statements) = execute_request([&[ACCEPTED, COLUMNS, ROW], ANSWER], 0).await;
+    let (record, statements) =
+        execute_request([&[ACCEPTED, COLUMNS, ROW], ANSWER], Default::default()).await;
     assert_eq!(statements, ["SELECT 7", "SELECT * FROM query_result('q1')"]);
     assert_eq!(record.rows, [[Some("7".to_owned())]]);
     assert!(record.is_reattached);
@@ -85,7 +85,7 @@ async fn reattaches_to_an_accepted_query_and_discards_partial_rows() {
 
 #[tokio::test]
 async fn does_not_retry_a_refusal() {
-    let (record, statements) = execute_request([&[BUSY, READY], ANSWER], 0).await;
+    let (record, statements) = execute_request([&[BUSY, READY], ANSWER], Default::default()).await;
     assert_eq!(statements, ["SELECT 7"]);
     assert_eq!(record.get_latency_millis(), f64::INFINITY);
     assert_eq!(record.error.unwrap().code, "53000");
@@ -93,7 +93,28 @@ async fn does_not_retry_a_refusal() {
 
 #[tokio::test]
 async fn retries_a_refusal_at_the_next_node_on_request() {
-    let (record, statements) = execute_request([&[BUSY, READY], ANSWER], 1).await;
+    let options = ClientOptions { max_refusal_retries: 1, ..Default::default() };
+    let (record, statements) = execute_request([&[BUSY, READY], ANSWER], options).await;
     assert_eq!(statements, ["SELECT 7", "SELECT 7"]);
     assert!(record.error.is_none() && record.refusal_micros.len() == 1);
+}
+
+#[tokio::test]
+async fn a_client_behind_a_load_balancer_neither_reattaches_nor_resubmits() {
+    let options = ClientOptions { has_load_balancer: true, ..Default::default() };
+    let (record, statements) = execute_request([&[ACCEPTED, COLUMNS, ROW], ANSWER], options).await;
+    assert_eq!(statements, ["SELECT 7"]);
+    assert_eq!(record.error.unwrap().code, "08006");
+}
+
+#[test]
+fn the_sample_has_fifty_answers_of_each_template() {
+    let options = ClientOptions { sampled_share: 0.0, ..Default::default() };
+    let client = ClusterClient::new(NodeDirectory::default(), options).unwrap();
+    for template in ["first", "second"] {
+        let mut records =
+            vec![RequestRecord { template: template.into(), ..Default::default() }; 80];
+        records.iter_mut().for_each(|record| client.discard_unsampled_answer(record));
+        assert_eq!(records.iter().filter(|record| !record.is_answer_discarded).count(), 50);
+    }
 }

@@ -1,5 +1,6 @@
 //! Faults injected with signals and relays, from outside the nodes, which are never told about them.
 
+mod phase_faults;
 mod victims;
 
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use nix::sys::signal::Signal;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 
+pub(crate) use self::phase_faults::plan_phase_faults;
 use self::victims::choose_victims;
 use crate::launcher::{Link, LocalCluster, Node};
 use crate::record::get_wall_clock_micros;
@@ -186,6 +188,31 @@ pub enum Fault {
         /// The node to restart.
         node_index: usize,
     },
+    /// SIGTERM, and after a notice SIGKILL and new nodes, with empty disks and other ports.
+    Reclaim {
+        /// How many nodes are replaced.
+        node_count: usize,
+        /// The time from SIGTERM to the replacement.
+        notice: Duration,
+    },
+    /// SIGKILL for all nodes of one zone, which are restarted later.
+    KillZone {
+        /// The number of zones in the cluster.
+        zone_count: usize,
+        /// The time until the restart.
+        duration: Duration,
+    },
+    /// [`Fault::Slow`] for all nodes of one zone.
+    SlowZone {
+        /// The number of zones in the cluster.
+        zone_count: usize,
+        /// The nodes run for `period / factor` of each period.
+        factor: u32,
+        /// The length of one cycle.
+        period: Duration,
+        /// How long the nodes stay slow.
+        duration: Duration,
+    },
 }
 
 /// Something that was done to nodes, for the report.
@@ -193,7 +220,7 @@ pub enum Fault {
 pub struct FaultEvent {
     /// The wall clock at its start.
     pub time_micros: i64,
-    /// `kill`, `restart`, `replace`, `pause` or `slow`.
+    /// `kill`, `restart`, `notice`, `replace`, `pause` or `slow`.
     pub action: String,
     /// The indexes of the nodes.
     pub node_indexes: Vec<usize>,
@@ -256,7 +283,22 @@ impl<F: Fn(FaultEvent)> Injector<'_, F> {
                 sleep(duration).await;
                 send_signals(&victims, Signal::SIGCONT);
             }
-            Fault::Slow { factor, period, duration, .. } => {
+            Fault::Reclaim { notice, .. } => {
+                send_signals(&victims, Signal::SIGTERM);
+                self.report_event("notice", &victims);
+                sleep_until(start + notice).await;
+                victims.iter().for_each(|node| node.process.kill());
+                let replacements = victims.iter().map(|node| self.cluster.replace_machine(node));
+                self.report_event("replace", &try_join_all(replacements).await?);
+            }
+            Fault::KillZone { duration, .. } => {
+                victims.iter().for_each(|node| node.process.kill());
+                self.report_event("kill", &victims);
+                sleep_until(start + duration).await;
+                try_join_all(victims.iter().map(|node| self.replace_node(node))).await?;
+            }
+            Fault::Slow { factor, period, duration, .. }
+            | Fault::SlowZone { factor, period, duration, .. } => {
                 self.report_event("slow", &victims);
                 let _duty_cycle = DutyCycle::start(victims, period, period / factor);
                 sleep_until(start + duration).await;

@@ -10,6 +10,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
 use super::Fault;
+use crate::phases::FAILED_ZONE;
 
 /// Returns the node indexes for each fault of `plan`.
 ///
@@ -30,6 +31,11 @@ pub(super) fn choose_victims(
                 victims[fault_index].push(node_index);
                 continue;
             }
+            Fault::KillZone { zone_count, .. } | Fault::SlowZone { zone_count, .. } => {
+                victims[fault_index].extend((FAILED_ZONE..node_count).step_by(zone_count));
+                continue;
+            }
+            Fault::Reclaim { node_count, notice } => (node_count, notice),
             Fault::Kill { .. } => (1, Duration::ZERO),
             Fault::Pause(duration) => (1, duration),
             Fault::Slow { node_count, duration, .. }

@@ -5,6 +5,7 @@ use std::fmt::{Display, Formatter, Result};
 use itertools::Itertools;
 
 use super::latency::MIN_WINDOW_SAMPLES;
+use super::phases::PhaseReport;
 use super::{Quantiles, Report, format_millis};
 
 /// The title and the selector of each column of the table of nodes.
@@ -32,18 +33,59 @@ impl Display for Report {
         writeln!(output, "# Shoal benchmark\n\n`shoal-bench {}`\n", self.run.arguments.join(" "))?;
         self.format_headline().lines().try_for_each(|line| writeln!(output, "- {line}"))?;
         writeln!(output, "\n![Dashboard p99 over time](p99.svg)")?;
+        self.write_phases(output)?;
         self.write_latency(output)?;
         self.write_steps(output)?;
         self.write_incidents(output)?;
         self.write_cpu(output)?;
         self.write_nodes(output)?;
         self.write_work(output)?;
-        let templates = self.templates.iter().map(|(name, row)| (name.as_str(), row));
-        write_quantiles(output, "Templates", templates)
+        self.write_templates(output)
     }
 }
 
 impl Report {
+    fn write_phases(&self, output: &mut Formatter) -> Result {
+        let mut rows = Vec::new();
+        for PhaseReport { name, workloads, analyst, .. } in &self.phases {
+            rows.extend(workloads.iter().map(|(workload, report)| {
+                format!(
+                    "{name} | {} | {} | {:.2}% | {} | {} | {} | {} in {} s | {}",
+                    workload.get_name(),
+                    report.offered.count,
+                    100.0 * report.answered.count as f64 / report.offered.count as f64,
+                    format_millis(report.offered.p50_millis),
+                    format_millis(report.answered.p99_millis),
+                    format_millis(report.pages.p99_millis),
+                    format_millis(report.worst_window.p99_millis),
+                    report.window_seconds,
+                    format_millis(report.bound_millis),
+                )
+            }));
+            let [p50, p99] = [analyst.p50_millis, analyst.p99_millis].map(format_millis);
+            rows.push(format!(
+                "{name} | analysts | {} | | {p50} | | | {p99} in all | 60 s",
+                analyst.count
+            ));
+        }
+        let header = "Phase | Workload | Offered | Answered | p50 | p99 of answers | Whole-page p99 | \
+                      Worst-window p99 | Bound";
+        write_table(output, "Phases", header, rows.into_iter())
+    }
+
+    fn write_templates(&self, output: &mut Formatter) -> Result {
+        let rows = self.templates.iter().map(|(name, offered)| {
+            let answered = &self.answered_templates[name];
+            let percent = 100.0 * answered.count as f64 / offered.count as f64;
+            let latencies =
+                [offered.p50_millis, offered.p99_millis, offered.max_millis, answered.p99_millis];
+            let latencies = latencies.map(format_millis).join(" | ");
+            format!("{name} | {} | {latencies} | {percent:.1}%", offered.count)
+        });
+        let header = "Series | Samples | p50 | p99 | Maximum | p99 of answers | Answered";
+        write_table(output, "Templates", header, rows)
+    }
+
     fn write_latency(&self, output: &mut Formatter) -> Result {
         let worst = format!("Dashboards, worst window (from {} s)", self.worst_window_start_second);
         let rows = [

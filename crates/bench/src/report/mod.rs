@@ -1,7 +1,9 @@
 //! Turns a run's record and summary into figures, as Markdown, JSON and a plot.
 
+mod cost;
 mod latency;
 mod markdown;
+mod phases;
 mod plot;
 mod steps;
 
@@ -12,9 +14,12 @@ use anyhow::Result;
 use itertools::Itertools;
 use serde::Serialize;
 
+use self::cost::Cost;
 use self::latency::Timeline;
 pub use self::latency::{Quantiles, format_millis};
+use self::phases::{PhaseReport, compute_phases};
 use self::steps::StepReport;
+use crate::network::PeerBytes;
 use crate::nodes::Metrics;
 use crate::output::{OutputDirectory, RunSummary};
 use crate::record::{Class, RequestRecord, read_records_without_rows};
@@ -30,12 +35,17 @@ pub struct Report {
     /// The dashboards before the first fault, if that is at least a window.
     healthy: Option<Quantiles>,
     steps: Vec<StepReport>,
+    /// In the target benchmark: each phase, and then the whole run.
+    phases: Vec<PhaseReport>,
+    dollars_per_million_queries: Cost,
     dashboard: Quantiles,
     /// The slowest panel of each refresh.
     whole_refresh: Quantiles,
     analyst: Quantiles,
     dispatch_lag: Quantiles,
     templates: BTreeMap<String, Quantiles>,
+    /// The same without the requests that have no answer.
+    answered_templates: BTreeMap<String, Quantiles>,
     errors: BTreeMap<String, ErrorGroup>,
     answer_count: usize,
     retried_count: usize,
@@ -91,10 +101,11 @@ impl Report {
             format!("Median task CPU: {all:.2} ms; of scan tasks alone: {scans:.2} ms\n")
         });
         format!(
-            "{}{}{}Queries: {} offered, {} answered; {}\n\
+            "{}{}{}{}Queries: {} offered, {} answered; {}\n\
              Dashboards: p50 {}, p99 {}; windows of {} s\n\
              Worst-window p99: {}\n\
              CPU-seconds per query: {cpu}",
+            self.format_target_headline(),
             capacity.unwrap_or_default(),
             ratio.unwrap_or_default(),
             task_cpu.unwrap_or_default(),
@@ -111,6 +122,34 @@ impl Report {
     /// Returns the number of measured queries that were answered.
     pub fn get_answer_count(&self) -> usize {
         self.answer_count
+    }
+
+    /// Returns the lines that only the target benchmark has.
+    fn format_target_headline(&self) -> String {
+        let mut text = String::new();
+        for PhaseReport { name, misses, .. } in &self.phases {
+            text += &match misses.is_empty() {
+                true => format!("Bounds of {name}: met\n"),
+                false => format!("Bounds of {name}: MISSED: {}\n", misses.join("; ")),
+            };
+        }
+        if let Some(PeerBytes { same_zone, cross_zone }) = self.run.peer_bytes {
+            let [total, cross_zone] = [same_zone + cross_zone, cross_zone]
+                .map(|it| it as f64 / 1e3 / self.answer_count as f64);
+            text += &format!(
+                "Per query: {total:.0} kB between nodes, {cross_zone:.0} kB of it between zones\n"
+            );
+        }
+        if self.run.is_target_benchmark {
+            let Cost { cores, store_requests, cross_zone_traffic } =
+                self.dollars_per_million_queries;
+            text += &format!(
+                "Dollars per million queries: {:.2} (cores {cores:.2}, store requests \
+                 {store_requests:.2}, traffic between zones {cross_zone_traffic:.2})\n",
+                cores + store_requests + cross_zone_traffic
+            );
+        }
+        text
     }
 
     fn describe_verdict(&self) -> String {
@@ -147,7 +186,7 @@ impl Report {
             });
 
         let refreshes = select(Class::Dashboard).into_group_map_by(|record| record.refresh_id);
-        let templates = records.iter().into_group_map_by(|record| record.template.clone());
+        let templates = records.iter().into_group_map_by(|record| record.get_series_name());
         let answer_count = records.iter().filter(|record| record.error.is_none()).count();
         let node_cpu_seconds: Option<f64> = run.nodes.values().map(|node| node.cpu_seconds).sum();
         let counters = sum_counters(&run);
@@ -162,6 +201,8 @@ impl Report {
             worst_window_start_second,
             healthy,
             steps,
+            phases: compute_phases(&run, &records),
+            dollars_per_million_queries: Cost::compute(&run, answer_count),
             dashboard: summarize_latency(select(Class::Dashboard)),
             whole_refresh: Quantiles::compute(
                 refreshes.into_values().map(|panels| summarize_latency(panels).max_millis),
@@ -172,6 +213,12 @@ impl Report {
                     .iter()
                     .map(|record| (record.submitted_micros - record.scheduled_micros) as f64 / 1e3),
             ),
+            answered_templates: (templates.iter())
+                .map(|(name, group)| {
+                    let answered = group.iter().copied().filter(|record| record.error.is_none());
+                    (name.clone(), summarize_latency(answered))
+                })
+                .collect(),
             templates: templates
                 .into_iter()
                 .map(|(name, group)| (name, summarize_latency(group)))

@@ -80,6 +80,11 @@ impl ForeignKeys {
         }
     }
 
+    /// Returns the key of the `rank`-th largest shipper, counted from 1.
+    pub(crate) fn get_shipper_by_rank(&self, rank: i32) -> i32 {
+        self.shippers.convert_rank(rank)
+    }
+
     pub(crate) fn sample_shipper(&self, random: &mut Random) -> i32 {
         let hot_key = self.shippers.convert_rank(1);
         match self.distribution {

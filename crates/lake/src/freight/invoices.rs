@@ -1,5 +1,8 @@
 //! The `invoices` fact table: one row for a quarter of the shipments.
 
+use std::sync::Arc;
+
+use anyhow::Result;
 use arrow::array::{Date32Array, Int32Array, Int64Array, RecordBatch, StringArray};
 use rand::RngExt;
 use uuid::Uuid;
@@ -53,13 +56,31 @@ pub(crate) fn generate_batch(
         Benchmark::First => builder.build_batch(),
         Benchmark::Mixed => builder
             .add_required::<StringArray, _>("reference_number", |row| {
-                Uuid::from_u128(xxh3_128(&row.shipment.id.to_le_bytes())).to_string()
+                format_reference_number(row.shipment.id)
             })
             .add_required::<StringArray, _>("purchase_order_number", |row| {
-                format!("PO-{:013}", xxh3_64(&row.shipment.id.to_le_bytes()) >> 24)
+                format_purchase_order_number(row.shipment.id)
             })
             .build_batch(),
     }
+}
+
+pub(crate) fn format_reference_number(shipment_id: i64) -> String {
+    Uuid::from_u128(xxh3_128(&shipment_id.to_le_bytes())).to_string()
+}
+
+pub(crate) fn format_purchase_order_number(shipment_id: i64) -> String {
+    format!("PO-{:013}", xxh3_64(&shipment_id.to_le_bytes()) >> 24)
+}
+
+/// Marks all invoices of `batch` as paid on the newest day.
+pub(crate) fn record_payments(batch: &RecordBatch) -> Result<RecordBatch> {
+    let (schema, mut columns, row_count) = batch.clone().into_parts();
+    columns[schema.index_of("paid_date")?] =
+        Arc::new(Date32Array::from_value(NEWEST_DAY, row_count));
+    columns[schema.index_of("payment_status")?] =
+        Arc::new(StringArray::from(vec!["paid"; row_count]));
+    Ok(RecordBatch::try_new(schema, columns)?)
 }
 
 fn generate_invoice<'a>(

@@ -1,5 +1,7 @@
 //! Parquet data files and the statistics that manifests hold about them.
 
+use std::ops::Range;
+
 use anyhow::{Result, bail};
 use arrow::array::{Array, ArrowNumericType, AsArray, RecordBatch};
 use arrow::compute;
@@ -140,10 +142,20 @@ impl DataFile {
 
 /// Reads all rows of `file`.
 pub(crate) fn read_data_file(lake: &Lake, file: &DataFile) -> Result<RecordBatch> {
-    let content = Bytes::from(lake.read_file(&file.file_path)?);
+    read_rows(lake, file, 0..file.record_count as usize)
+}
+
+/// Reads the rows of `file` at `positions`.
+pub(crate) fn read_rows(
+    lake: &Lake,
+    file: &DataFile,
+    positions: Range<usize>,
+) -> Result<RecordBatch> {
+    let content = lake.open_file(&file.file_path)?;
     let builder = ParquetRecordBatchReaderBuilder::try_new(content)?;
     let schema = builder.schema().clone();
-    let batches = builder.build()?.collect::<Result<Vec<_>, _>>()?;
+    let reader = builder.with_offset(positions.start).with_limit(positions.len()).build()?;
+    let batches = reader.collect::<Result<Vec<_>, _>>()?;
     Ok(compute::concat_batches(&schema, &batches)?)
 }
 

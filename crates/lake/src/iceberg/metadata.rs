@@ -39,7 +39,7 @@ pub(super) struct TableMetadata {
     last_partition_id: i32,
     default_sort_order_id: i32,
     sort_orders: Value,
-    properties: Value,
+    pub(super) properties: Value,
     pub(super) current_snapshot_id: Option<i64>,
     refs: Value,
     pub(super) snapshots: Vec<Snapshot>,

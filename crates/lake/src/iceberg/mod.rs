@@ -7,6 +7,7 @@ mod manifest;
 mod metadata;
 mod table;
 
-pub(crate) use data_file::{DataFile, read_data_file};
+pub(crate) use data_file::{DataFile, read_data_file, read_rows};
+pub(crate) use deletes::get_field_id;
 pub(crate) use metadata::Partitioning;
 pub(crate) use table::Table;

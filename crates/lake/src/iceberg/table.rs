@@ -24,6 +24,10 @@ const SMALL_MANIFEST_ENTRIES: usize = MAX_MANIFEST_ENTRIES / 2;
 /// A commit merges the small manifests when there are this many.
 const MAX_SMALL_MANIFESTS: usize = 8;
 
+const DELETE_AFTER_COMMIT_PROPERTY: &str = "write.metadata.delete-after-commit.enabled";
+/// Iceberg's default for `write.metadata.previous-versions-max`.
+const MAX_PREVIOUS_VERSIONS: u64 = 100;
+
 /// The only writer of a table. It must be reopened after a failed commit.
 #[derive(Debug)]
 pub(crate) struct Table {
@@ -78,19 +82,52 @@ impl Table {
     }
 
     /// Lists the current snapshot's data files in the partition `day`, ordered by path.
-    pub(crate) fn list_files(&self, day: i32) -> Result<Vec<DataFile>> {
-        self.list_files_with_content(day, CONTENT_DATA)
+    pub(crate) fn list_files(&self, day: impl Into<Option<i32>>) -> Result<Vec<DataFile>> {
+        let files = self.list_entries(day.into())?.into_iter().map(|entry| entry.data_file);
+        Ok(files.filter(DataFile::is_data).collect())
     }
 
-    pub(super) fn list_files_with_content(&self, day: i32, content: i32) -> Result<Vec<DataFile>> {
-        let mut files = Vec::new();
-        for manifest in self.manifests.iter().filter(|file| file.may_contain_day(Some(day))) {
-            let entries = manifest.read_entries(&self.lake)?.into_iter();
-            files.extend(entries.filter(ManifestEntry::is_live).map(|entry| entry.data_file));
+    /// Like [`Self::list_files`], with delete files and sequence numbers.
+    pub(super) fn list_entries(&self, day: Option<i32>) -> Result<Vec<ManifestEntry>> {
+        let mut entries = Vec::new();
+        for manifest in self.manifests.iter().filter(|file| file.may_contain_day(day)) {
+            entries.extend(manifest.read_entries(&self.lake)?);
         }
-        files.retain(|file| file.partition.day == Some(day) && file.content == content);
-        files.sort_by(|left, right| left.file_path.cmp(&right.file_path));
-        Ok(files)
+        entries.retain(|entry| entry.is_live() && entry.data_file.partition.day == day);
+        entries.sort_by(|left, right| left.data_file.file_path.cmp(&right.data_file.file_path));
+        Ok(entries)
+    }
+
+    /// Adds empty appends until the table has `snapshot_count` snapshots. Only the last is published
+    /// and logged. From then on, commits delete old metadata files, which are megabytes each.
+    pub(crate) fn extend_history(&mut self, snapshot_count: usize) -> Result<()> {
+        if self.metadata.snapshots.len() >= snapshot_count {
+            return Ok(());
+        }
+        let counters = self.compute_summary_counters(&[], &[])?;
+        let (previous_version, mut first_list_url) = (self.version, None::<String>);
+        while self.metadata.snapshots.len() + 1 < snapshot_count {
+            let mut snapshot = self.create_snapshot(Operation::Append);
+            snapshot.summary.counters = counters.clone();
+            match &first_list_url {
+                Some(url) => self.lake.link_file(url, &snapshot.manifest_list)?,
+                None => snapshot.write_manifests(&self.lake, &self.manifests)?,
+            }
+            first_list_url.get_or_insert_with(|| snapshot.manifest_list.clone());
+            self.metadata.add_snapshot(snapshot);
+            self.version += 1;
+        }
+        self.metadata.properties[DELETE_AFTER_COMMIT_PROPERTY] = "true".into();
+        self.commit_snapshot(Operation::Append, &[], &[])?;
+        (1..=previous_version).try_for_each(|version| self.delete_version(version))
+    }
+
+    fn delete_version(&self, version: u64) -> Result<()> {
+        let path = format_version_path(self.name, version);
+        match self.lake.directory.join(&path).exists() {
+            true => self.lake.delete_file(&self.lake.format_url(&path)),
+            false => Ok(()),
+        }
     }
 
     /// Commits a snapshot and appends it to the commit log.
@@ -291,7 +328,11 @@ impl Table {
         self.lake.publish_file(&format_version_path(self.name, self.version), &content)?;
         self.lake
             .publish_file(&format_hint_path(self.name), self.version.to_string().as_bytes())?;
-        Ok((started_micros, Utc::now().timestamp_micros()))
+        let visible_micros = Utc::now().timestamp_micros();
+        if self.metadata.properties[DELETE_AFTER_COMMIT_PROPERTY] == "true" {
+            self.delete_version(self.version.saturating_sub(MAX_PREVIOUS_VERSIONS + 1))?;
+        }
+        Ok((started_micros, visible_micros))
     }
 
     fn list_removed_files(&self, snapshot: &Snapshot) -> Result<Vec<DataFile>> {

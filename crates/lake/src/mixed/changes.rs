@@ -25,14 +25,18 @@ const MAX_CHANGED_AGE_DAYS: u32 = 7;
 const MAX_DELETED_ROWS: usize = 500;
 const MAX_COMPACTED_FILES: usize = 24;
 
+pub(crate) fn get_next_change_number(lake: &Lake) -> Result<i64> {
+    let is_append = |commit: &CommitRecord| {
+        commit.operation == Operation::Append && commit.table.ends_with(shipments::TABLE_NAME)
+    };
+    Ok(lake.read_commit_log()?.into_iter().filter(is_append).count() as i64)
+}
+
 pub(crate) fn commit_next_change(
     lake: &Lake,
     tables: &mut FactTables,
 ) -> Result<Vec<CommitRecord>> {
-    let is_append = |commit: &CommitRecord| {
-        commit.operation == Operation::Append && commit.table.ends_with(shipments::TABLE_NAME)
-    };
-    let change_number = lake.read_commit_log()?.into_iter().filter(is_append).count() as i64;
+    let change_number = get_next_change_number(lake)?;
     let spec = &lake.spec;
     let random = &mut spec.create_random(&format!("change {change_number}"));
 
@@ -61,9 +65,14 @@ pub(crate) fn compact_table(_: &Lake, table: &mut Table) -> Result<Option<Commit
     (files.len() > 1).then(|| table.merge_files(NEWEST_DAY, &files)).transpose()
 }
 
-fn plan_append(spec: &LakeSpec, change_number: i64, random: &mut Random) -> Vec<ShipmentRange> {
+/// Returns the number of shipments that each change appends.
+pub(crate) fn count_appended_rows(spec: &LakeSpec) -> i64 {
     let rows_per_day = (spec.shipment_rows / u64::from(spec.days)) as i64;
-    let row_count = MIN_APPENDED_ROWS.max(rows_per_day / (MICROS_PER_DAY / APPEND_MICROS));
+    MIN_APPENDED_ROWS.max(rows_per_day / (MICROS_PER_DAY / APPEND_MICROS))
+}
+
+fn plan_append(spec: &LakeSpec, change_number: i64, random: &mut Random) -> Vec<ShipmentRange> {
+    let row_count = count_appended_rows(spec);
     let first_id = spec.shipment_rows as i64 + 1 + (change_number - 1) * row_count;
     let mut current = ShipmentRange {
         ids: first_id..first_id + row_count,

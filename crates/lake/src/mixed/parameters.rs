@@ -11,7 +11,7 @@ use crate::spec::{MICROS_PER_HOUR, Random, convert_to_timestamp};
 /// The distribution of a placeholder's values.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
-pub(super) enum Parameter {
+pub(crate) enum Parameter {
     /// One of these texts, with Zipf-distributed popularity in this order.
     Choice(Vec<String>),
     /// A foreign key, as skewed as in the data.
@@ -24,7 +24,7 @@ pub(super) enum Parameter {
 
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub(super) enum Dimension {
+pub(crate) enum Dimension {
     Shipper,
     Carrier,
     Location,
@@ -33,7 +33,7 @@ pub(super) enum Dimension {
 impl Parameter {
     /// Returns the number of equally likely values, which is 1 for a skewed distribution because
     /// its common values repeat. Fails if there is no value.
-    pub(super) fn count_uniform_values(&self) -> Result<f64> {
+    pub(crate) fn count_uniform_values(&self) -> Result<f64> {
         let count_steps = |min: u32, max: u32| {
             ensure!(min <= max, "min is {min}, expected at most max = {max}");
             Ok(f64::from(max - min))
@@ -49,7 +49,7 @@ impl Parameter {
         })
     }
 
-    pub(super) fn sample_value(&self, keys: &ForeignKeys, random: &mut Random) -> String {
+    pub(crate) fn sample_value(&self, keys: &ForeignKeys, random: &mut Random) -> String {
         match *self {
             Self::Choice(ref values) => {
                 let ranks = Zipf::new(values.len() as f64, 1.0).expect("values is not empty");
@@ -72,14 +72,14 @@ impl Parameter {
 
 /// The time range of one query.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct TimeRange {
-    pub(super) length_micros: i64,
-    pub(super) end_micros: i64,
+pub(crate) struct TimeRange {
+    pub(crate) length_micros: i64,
+    pub(crate) end_micros: i64,
 }
 
 impl TimeRange {
     /// Returns the value of the placeholder `name`, if it is one of the time range.
-    pub(super) fn format_placeholder(self, name: &str) -> Option<String> {
+    pub(crate) fn format_placeholder(self, name: &str) -> Option<String> {
         let [end, start, previous_start] = [0, 1, 2]
             .map(|count| convert_to_timestamp(self.end_micros - count * self.length_micros));
         let (grain, interval_seconds) = match self.length_micros / MICROS_PER_HOUR {

@@ -22,27 +22,31 @@ const MAX_RANGE: Duration = Duration::from_hours(366 * 24);
 pub struct TemplateSet {
     parameters: BTreeMap<String, Parameter>,
     #[serde(rename = "template")]
-    pub(super) templates: Vec<Template>,
+    pub(crate) templates: Vec<Template>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct Template {
-    pub(super) name: String,
-    pub(super) ranges: Vec<RangeLength>,
+pub(crate) struct Template {
+    pub(crate) name: String,
     #[serde(default)]
-    pub(super) is_hard: bool,
+    pub(crate) ranges: Vec<RangeLength>,
+    #[serde(default)]
+    pub(crate) is_hard: bool,
     #[serde(default)]
     is_ordered: bool,
-    sql: String,
+    /// Texts in `sql`, each with the alternatives that a drill-down session replaces it with.
+    #[serde(default)]
+    pub(crate) groupings: BTreeMap<String, Vec<String>>,
+    pub(crate) sql: String,
 }
 
 /// The length of a time range, such as `6h`.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(try_from = "String")]
-pub(super) struct RangeLength {
-    pub(super) text: String,
-    pub(super) micros: i64,
+pub(crate) struct RangeLength {
+    pub(crate) text: String,
+    pub(crate) micros: i64,
 }
 
 impl TryFrom<String> for RangeLength {
@@ -57,18 +61,26 @@ impl TryFrom<String> for RangeLength {
 
 impl Template {
     /// Returns how many consecutive ranges a query reads.
-    pub(super) fn count_periods(&self) -> i64 {
+    pub(crate) fn count_periods(&self) -> i64 {
         1 + i64::from(self.sql.contains("{previous_start"))
     }
 
     /// Lists each identifier that is enclosed in braces.
-    fn list_placeholders(&self) -> BTreeSet<&str> {
+    pub(crate) fn list_placeholders(&self) -> BTreeSet<&str> {
         let names = self.sql.split('{').skip(1).filter_map(|text| Some(text.split_once('}')?.0));
         let is_identifier = |name: &&str| {
             name.starts_with(char::is_alphabetic)
                 && name.chars().all(|it| it.is_alphanumeric() || it == '_')
         };
         names.filter(is_identifier).collect()
+    }
+
+    pub(crate) fn fill_placeholders(&self, get_value: impl Fn(&str) -> String) -> WorkloadQuery {
+        let mut sql = self.sql.trim().to_owned();
+        for name in self.list_placeholders() {
+            sql = sql.replace(&format!("{{{name}}}"), &get_value(name));
+        }
+        WorkloadQuery { template: self.name.clone(), sql, is_ordered: self.is_ordered }
     }
 }
 
@@ -82,7 +94,7 @@ impl TemplateSet {
         load().with_context(|| format!("cannot load templates from {}", path.display()))
     }
 
-    pub(super) fn load_analysts() -> Result<Self> {
+    pub(crate) fn load_analysts() -> Result<Self> {
         Self::parse_toml(include_str!("../../templates/analysts.toml"))
     }
 
@@ -102,6 +114,9 @@ impl TemplateSet {
 
     fn validate_template(&self, template: &Template) -> Result<()> {
         ensure!(!template.ranges.is_empty(), "ranges is empty");
+        for text in template.groupings.keys() {
+            ensure!(template.sql.contains(text), "sql does not contain the grouping {text}");
+        }
         let mut combination_count = 1.0;
         for name in template.list_placeholders() {
             if TimeRange::default().format_placeholder(name).is_none() {
@@ -120,20 +135,20 @@ impl TemplateSet {
     }
 
     /// Fills in `template`. With one `parameter_seed`, a parameter has the same value in all templates.
-    pub(super) fn render_query(
+    pub(crate) fn render_query(
         &self,
         template: &Template,
         range: TimeRange,
         keys: &ForeignKeys,
         parameter_seed: u64,
     ) -> WorkloadQuery {
-        let mut sql = template.sql.trim().to_owned();
-        for name in template.list_placeholders() {
-            let value = range.format_placeholder(name).unwrap_or_else(|| {
-                self.parameters[name].sample_value(keys, &mut create_random(parameter_seed, name))
-            });
-            sql = sql.replace(&format!("{{{name}}}"), &value);
-        }
-        WorkloadQuery { template: template.name.clone(), sql, is_ordered: template.is_ordered }
+        template.fill_placeholders(|name| {
+            let value = range.format_placeholder(name);
+            value.unwrap_or_else(|| self.sample_parameter(name, keys, parameter_seed))
+        })
+    }
+
+    pub(crate) fn sample_parameter(&self, name: &str, keys: &ForeignKeys, seed: u64) -> String {
+        self.parameters[name].sample_value(keys, &mut create_random(seed, name))
     }
 }

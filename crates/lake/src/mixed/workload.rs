@@ -29,9 +29,9 @@ const MICROS_PER_SECOND: i64 = 1_000_000;
 /// is the time since the end of the generated data.
 #[derive(Clone, Debug)]
 pub struct MixedWorkload {
-    panels: TemplateSet,
+    pub(crate) panels: TemplateSet,
     analysts: TemplateSet,
-    keys: ForeignKeys,
+    pub(crate) keys: ForeignKeys,
     history_micros: i64,
     seed: u64,
 }
@@ -66,8 +66,13 @@ impl MixedWorkload {
         })
     }
 
+    /// Returns this workload with another seed.
+    pub fn with_seed(&self, seed: u64) -> Self {
+        Self { seed, ..self.clone() }
+    }
+
     /// Returns one refresh of a dashboard. Its panels share their parameters, and only the end of
-    /// their ranges changes between refreshes.
+    /// their ranges changes between refreshes. That end has the precision of `elapsed`.
     pub fn generate_refresh(
         &self,
         dashboard_index: usize,
@@ -79,7 +84,9 @@ impl MixedWorkload {
         templates.shuffle(random);
         let panel_count = PANEL_COUNTS[dashboard_index % PANEL_COUNTS.len()];
         let queries = templates.into_iter().cycle().take(panel_count).map(|template| {
-            let range = create_range(sample_length(template, random), elapsed, 0);
+            let length_micros = sample_length(template, random).micros;
+            let range =
+                TimeRange { length_micros, end_micros: END_MICROS + elapsed.as_micros() as i64 };
             self.panels.render_query(template, range, &self.keys, parameter_seed)
         });
         queries.collect()
@@ -119,6 +126,18 @@ impl MixedWorkload {
     }
 
     /// Each pass over the templates has its own order, so that short runs have the same mix.
+    pub(crate) fn choose_template<'a>(
+        &self,
+        set: &'a TemplateSet,
+        label: &str,
+        index: usize,
+    ) -> &'a Template {
+        let mut templates = Vec::from_iter(&set.templates);
+        let (pass, offset) = (index / templates.len(), index % templates.len());
+        templates.shuffle(&mut create_random(self.seed, &format!("{label} pass {pass}")));
+        templates[offset]
+    }
+
     fn generate_query(
         &self,
         set: &TemplateSet,
@@ -127,10 +146,7 @@ impl MixedWorkload {
         index: usize,
         elapsed: Duration,
     ) -> WorkloadQuery {
-        let mut templates = Vec::from_iter(&set.templates);
-        let (pass, offset) = (index / templates.len(), index % templates.len());
-        templates.shuffle(&mut create_random(self.seed, &format!("{label} pass {pass}")));
-        let template = templates[offset];
+        let template = self.choose_template(set, label, index);
         let random = &mut create_random(self.seed, &format!("{label} {index}"));
         let length = sample_length(template, random);
         let age_micros = self.sample_age_micros(template, length, older_share, random);
@@ -144,7 +160,7 @@ impl MixedWorkload {
 
     /// Samples how long ago a range ends: with probability `older_share` a day or more, as far as
     /// the history allows, and otherwise 0.
-    fn sample_age_micros(
+    pub(crate) fn sample_age_micros(
         &self,
         template: &Template,
         length: &RangeLength,
@@ -159,12 +175,12 @@ impl MixedWorkload {
     }
 }
 
-fn sample_length<'a>(template: &'a Template, random: &mut Random) -> &'a RangeLength {
+pub(crate) fn sample_length<'a>(template: &'a Template, random: &mut Random) -> &'a RangeLength {
     template.ranges.choose(random).expect("a validated template has a range")
 }
 
 /// Returns the range that ends `age_micros` before the current time, at a whole second.
-fn create_range(length: &RangeLength, elapsed: Duration, age_micros: i64) -> TimeRange {
+pub(crate) fn create_range(length: &RangeLength, elapsed: Duration, age_micros: i64) -> TimeRange {
     let offset_seconds = elapsed.as_secs() as i64 - age_micros / MICROS_PER_SECOND;
     TimeRange {
         length_micros: length.micros,
