@@ -81,6 +81,7 @@ impl Repository {
     fn install_tools(&self) -> Result<()> {
         self.install_python_environment()?;
         install_debian_package("chromium", "command -v chromium");
+        install_debian_package("nftables", "command -v nft");
         install_debian_package("default-jdk-headless", "command -v javac");
         install_debian_package("libpostgresql-jdbc-java", "ls /usr/share/java/postgresql.jar");
         self.install_servers()?;

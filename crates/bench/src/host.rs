@@ -142,7 +142,8 @@ impl<'a> Host<'a> {
         let ((outcome, (), _), nodes) = monitor.measure_during(measurement_start, run).await?;
         let Self { core_count, start_up_seconds, .. } = *self;
         let faults = events.into_inner();
-        let peer_bytes = try_join_all(self.filters.iter().map(PacketFilter::read_counters)).await?;
+        let peer_bytes =
+            self.filters.iter().map(PacketFilter::read_counters).collect::<Result<_>>()?;
         Ok((
             outcome,
             HostUsage {

@@ -146,22 +146,24 @@ impl PacketFilter {
         Ok(())
     }
 
-    pub(crate) async fn read_counters(&self) -> Result<PeerBytes> {
-        let read_counter = async |name| {
-            let output = self.run_script(format!("list counter {TABLE} {name}")).await?;
+    /// Blocks while `nft` runs.
+    pub(crate) fn read_counters(&self) -> Result<PeerBytes> {
+        let read_counter = |name| {
+            let command_line = ["nft", "--json", &format!("list counter {TABLE} {name}")];
+            let output = run_command(self.namespace.as_deref(), &command_line, "")?;
             let document: Value = serde_json::from_slice(&output)?;
             document["nftables"][1]["counter"]["bytes"].as_u64().context("nft printed no counter")
         };
         Ok(PeerBytes {
-            same_zone: read_counter("same_zone").await?,
-            cross_zone: read_counter("cross_zone").await?,
+            same_zone: read_counter("same_zone")?,
+            cross_zone: read_counter("cross_zone")?,
         })
     }
 
-    async fn run_script(&self, script: String) -> Result<Vec<u8>> {
+    async fn run_script(&self, script: String) -> Result<()> {
         let (namespace, script) = (self.namespace.clone(), script + "\n");
-        let command_line = ["nft", "--json", "--file", "-"];
-        spawn_blocking(move || run_command(namespace.as_deref(), &command_line, &script)).await?
+        let run = move || run_command(namespace.as_deref(), &["nft", "--file", "-"], &script);
+        spawn_blocking(run).await?.map(drop)
     }
 }
 

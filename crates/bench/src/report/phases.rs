@@ -94,6 +94,17 @@ pub(super) fn compute_phases(run: &RunSummary, records: &[RequestRecord]) -> Vec
         if let count @ 1.. = failures.count() {
             report.misses.push(format!("{count} queries failed in other zones in the first 10 s"));
         }
+        let is_answered_by_silent_zone = |record: &RequestRecord| {
+            record.error.is_none()
+                && start_micros <= record.scheduled_micros
+                && record.finished_micros < period.end
+                && is_sent_to_failed_zone(run, record)
+        };
+        if phase.kind == PhaseKind::ZoneSilent && records.iter().any(is_answered_by_silent_zone) {
+            report
+                .misses
+                .push("the zone answered queries, so its packets were not dropped".to_owned());
+        }
         report
     });
     let kind = if is_healthy { PhaseKind::Healthy } else { PhaseKind::Recovery };
