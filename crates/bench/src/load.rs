@@ -30,6 +30,8 @@ use crate::record::{RequestRecord, TargetWorkload, write_records};
 const DEFAULT_RATE: u32 = 1920;
 /// Analysts' queries a minute in the first benchmark.
 const DEFAULT_ANALYST_RATE: u32 = 20;
+/// The snapshots that each table has at the start of the target benchmark.
+const TARGET_SNAPSHOT_COUNT: usize = 8000;
 /// The number of the target benchmark's queries whose answers are kept for the checker. The lookup
 /// of an answer's snapshots is a request to a node, and all rows of a run would be gigabytes.
 const SAMPLED_QUERY_COUNT: f64 = 20_000.0;
@@ -170,11 +172,15 @@ impl LoadOptions {
     /// Blocks meanwhile, and fails if an option does not apply to that lake.
     pub fn prepare_load(&self, lake: &Lake) -> Result<PreparedLoad<'_>> {
         let source = self.create_query_source(lake)?;
-        let open_writer = || match self.is_target_benchmark() {
-            true => LakeWriter::open_for_target(lake),
-            false => LakeWriter::open(lake),
+        let writer = if self.commit_every.is_zero() {
+            None
+        } else if self.is_target_benchmark() {
+            let mut writer = LakeWriter::open_for_target(lake)?;
+            writer.extend_histories(TARGET_SNAPSHOT_COUNT)?;
+            Some(writer)
+        } else {
+            Some(LakeWriter::open(lake)?)
         };
-        let writer = (!self.commit_every.is_zero()).then(open_writer).transpose()?;
         Ok(PreparedLoad { options: self, lake: lake.clone(), source, writer })
     }
 

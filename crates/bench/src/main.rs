@@ -105,6 +105,9 @@ enum Command {
         /// The number of changes
         #[arg(long, value_name = "N", default_value_t = 1)]
         count: usize,
+        /// Include the target benchmark's upserts, dimension commits and compactions
+        #[arg(long)]
+        target: bool,
     },
     /// Check the answers of a recorded run against DuckDB, and update its report
     Check {
@@ -185,8 +188,9 @@ async fn run_command(command: Command, network: Option<PrivateNetwork>) -> Resul
             }
             true
         }
-        Command::Commit { lake, count } => {
-            let mut writer = LakeWriter::open(&Lake::open(&lake)?)?;
+        Command::Commit { lake, count, target } => {
+            let open_writer = if target { LakeWriter::open_for_target } else { LakeWriter::open };
+            let mut writer = open_writer(&Lake::open(&lake)?)?;
             (0..count).try_for_each(|_| writer.commit_next_change().map(drop))?;
             true
         }

@@ -18,9 +18,6 @@ const OVERWRITE_PERIOD: i64 = 5;
 /// An overwrite changes one of this many newest partitions.
 const OVERWRITTEN_DAYS: u32 = 3;
 
-/// The snapshots that each table has at the start of the target benchmark.
-const TARGET_SNAPSHOT_COUNT: usize = 8000;
-
 /// The live writer. A lake must have at most one at a time, and it must be reopened after an
 /// error. The sequence of changes depends only on the seed and on the calls made so far.
 #[derive(Debug)]
@@ -43,17 +40,18 @@ impl LakeWriter {
         Ok(Self { lake: lake.clone(), tables, dimensions: None, next_shipment_id })
     }
 
-    /// Opens a writer of the target benchmark's changes, and extends the history of each table to
-    /// 8,000 snapshots.
+    /// Like [`Self::open`], for the target benchmark's changes.
     pub fn open_for_target(lake: &Lake) -> Result<Self> {
         let is_mixed = lake.spec.benchmark == Benchmark::Mixed;
         ensure!(is_mixed, "the target benchmark needs a lake generated with --mixed");
-        let (mut writer, mut dimensions) =
-            (Self::open(lake)?, target_benchmark::open_dimensions(lake)?);
-        for table in writer.tables.get_tables().into_iter().chain(&mut dimensions) {
-            table.extend_history(TARGET_SNAPSHOT_COUNT)?;
-        }
-        Ok(Self { dimensions: Some(dimensions), ..writer })
+        Ok(Self { dimensions: Some(target_benchmark::open_dimensions(lake)?), ..Self::open(lake)? })
+    }
+
+    /// Adds empty snapshots until each table that this writer changes has `snapshot_count`.
+    pub fn extend_histories(&mut self, snapshot_count: usize) -> Result<()> {
+        let mut tables =
+            self.tables.get_tables().into_iter().chain(self.dimensions.iter_mut().flatten());
+        tables.try_for_each(|table| table.extend_history(snapshot_count))
     }
 
     /// Makes the next change of the standard mix: four appends, each of about a tenth of a
