@@ -1,4 +1,4 @@
-"""Float sums that a query compares do not depend on the order of their rows."""
+"""Float aggregates do not depend on the order of their rows."""
 
 import math
 import random
@@ -94,8 +94,32 @@ def test_variances_of_the_same_rows_are_equal(connection, call):
     assert connection.execute(f"{left} INTERSECT {right} ORDER BY id").fetchall() == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-72: windows are not fixed")
-def test_window_sums_of_the_same_rows_are_equal(connection):
-    sums = ", ".join(f"sum(weight * {it}) OVER (PARTITION BY id)" for it in range(1, 20, 2))
-    sql = " EXCEPT ".join(f"SELECT id, {sums} FROM db.{it}" for it in "ab")
+@pytest.mark.parametrize(
+    "call",
+    [
+        "sum({}) OVER (PARTITION BY id)",
+        "sum({}) OVER (ORDER BY id)",
+        "avg({}) OVER (ORDER BY id RANGE 1 PRECEDING)",
+        "stddev({}) OVER (ORDER BY id GROUPS 1 PRECEDING)",
+        "sum(DISTINCT {})",
+        "avg(DISTINCT {})",
+        "covar_pop(DISTINCT {}, sqrt(weight))",
+    ],
+)
+def test_window_and_distinct_aggregates_of_the_same_rows_are_equal(connection, call):
+    calls = ", ".join(call.format(f"weight * {factor}") for factor in range(1, 20, 2))
+    sql = " EXCEPT ".join(f"SELECT {calls} FROM db.{it} WHERE weight < 25" for it in "ab")
     assert connection.execute(sql).fetchall() == []
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        LEFT,
+        "SELECT id, sum(DISTINCT weight) FROM db.a GROUP BY id",
+        "SELECT DISTINCT id, sum(weight) OVER (PARTITION BY id) FROM db.a",
+        f"{LEFT} HAVING count(DISTINCT part) = 5",
+    ],
+)
+def test_sum_is_the_nearest_float(connection, sql):
+    assert sorted(connection.execute(sql).fetchall()) == list(enumerate(SUMS))

@@ -17,7 +17,7 @@ use itertools::Itertools;
 use shoal_core::check_preemption;
 
 /// The aggregates whose inverse is inexact or missing, by the start of their names.
-const NAME_PREFIXES: [&str; 7] = ["bit_", "covar", "regr_", "stddev", "string_agg", "sum", "var"];
+const NAME_PREFIXES: [&str; 3] = ["bit_", "regr_count", "string_agg"];
 
 type State = Vec<ScalarValue>;
 

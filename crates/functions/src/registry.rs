@@ -7,10 +7,8 @@ use datafusion::execution::SessionStateDefaults;
 use datafusion::logical_expr::{AggregateUDF, ScalarUDF};
 use itertools::Itertools;
 
-use crate::float_aggregates::add_overflow_check;
+use crate::float_aggregates::replace_float_aggregate;
 use crate::moving_frame::find_moving_variant;
-use crate::reproducible_moments::find_reproducible_moment;
-use crate::reproducible_sums::find_reproducible_variant;
 use crate::{
     IDENTITY, Kernel, buckets, bytes, characters, collections, constructors, datetime, decimal,
     decimals, fallible, floats, foreign, interval, interval_sums, json, like, lists, nested,
@@ -226,10 +224,8 @@ pub fn create_aggregates() -> Vec<Arc<AggregateUDF>> {
     let mut aggregates = SessionStateDefaults::default_aggregate_functions();
     aggregates.push(string_agg::create_function());
     aggregates.push(nth_element::create_function());
-    aggregates.iter_mut().for_each(add_overflow_check);
+    aggregates.iter_mut().for_each(replace_float_aggregate);
     aggregates.extend(aggregates.iter().filter_map(find_moving_variant).collect_vec());
-    aggregates.extend(aggregates.iter().filter_map(find_reproducible_variant).collect_vec());
-    aggregates.extend(aggregates.iter().filter_map(find_reproducible_moment).collect_vec());
     aggregates.extend(decimals::create_aggregates());
     aggregates
 }

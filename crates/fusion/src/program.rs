@@ -105,7 +105,6 @@ pub(crate) enum NativeFunction {
     Count,
     SumIntegers,
     SumFloats,
-    AverageFloats,
     Min,
     Max,
 }
@@ -392,7 +391,7 @@ fn choose_native_function(
     argument_type: &DataType,
     state_fields: &[FieldRef],
 ) -> Option<NativeFunction> {
-    use DataType::{Decimal128, Float64, Int64, UInt64};
+    use DataType::{Binary, Decimal128, Float64, Int64};
     let state_types: Vec<_> = state_fields.iter().map(|field| field.data_type()).collect();
     let is_coded = is_usually_coded(argument_type);
     Some(match (function.fun().name(), argument_type, &state_types[..]) {
@@ -404,8 +403,7 @@ fn choose_native_function(
         {
             NativeFunction::SumIntegers
         }
-        ("sum", Float64, [Float64]) => NativeFunction::SumFloats,
-        ("avg", Float64, [UInt64, Float64]) => NativeFunction::AverageFloats,
+        ("sum" | "avg", Float64, [Binary]) => NativeFunction::SumFloats,
         ("min" | "bool_and", _, [_]) if is_coded => NativeFunction::Min,
         ("max" | "bool_or", _, [_]) if is_coded => NativeFunction::Max,
         _ => return None,

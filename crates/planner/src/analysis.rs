@@ -16,6 +16,8 @@ use datafusion::physical_plan::placeholder_row::PlaceholderRowExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::unnest::UnnestExec;
+use shoal_functions::decimals;
+use shoal_functions::float_aggregates::is_float_aggregate;
 use shoal_scan::TableScanExec;
 
 use crate::PlanRef;
@@ -93,8 +95,7 @@ fn is_deterministic_operator(operator: &PlanRef) -> bool {
 pub(crate) fn is_order_independent(function: &AggregateFunctionExpr) -> bool {
     match function.fun().name() {
         "count" | "min" | "max" | "bool_and" | "bool_or" | "bit_and" | "bit_or" | "bit_xor" => true,
-        "sum" | "avg" => !function.field().data_type().is_floating(),
-        _ => false,
+        name => is_float_aggregate(name) || name.starts_with(decimals::AGGREGATE_PREFIX),
     }
 }
 

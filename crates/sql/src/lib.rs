@@ -6,7 +6,6 @@
 
 mod alternatives;
 mod binder;
-mod compared_sums;
 mod context;
 #[allow(dead_code)]
 mod dialects;

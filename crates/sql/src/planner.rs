@@ -14,7 +14,6 @@ use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
 
 use crate::binder::{Binder, adapt_inexact_results, raise_deferred_errors};
-use crate::compared_sums::replace_compared_sums;
 use crate::context::get_shared_state;
 use crate::dimensions::check_dimensions;
 use crate::kernels::json::binary::JSONB;
@@ -157,8 +156,7 @@ impl SqlPlanner {
                     .apply_with_subqueries(|node| node.apply_expressions(raise_deferred_errors))
                     .map_err(convert_error)?;
             }
-            let plan =
-                state.optimize(&plan).and_then(replace_compared_sums).map_err(convert_error)?;
+            let plan = state.optimize(&plan).map_err(convert_error)?;
             tables.check_plan(&plan)?;
             let plan = state.query_planner().create_physical_plan(&plan, &state).await;
             let plan = unwrap_plan(&plan.map_err(convert_error)?);

@@ -42,24 +42,6 @@ define_loops! {
         }
         result
     }
-
-    /// Adds the `values` that `mask` selects, in an order that depends only on their number.
-    pub fn sum_floats(values: &[f64], mask: &[bool]) -> f64 {
-        const LANE_COUNT: usize = 32;
-        let mut sums = [-0.0; LANE_COUNT];
-        let (values, last_values) = values.as_chunks::<LANE_COUNT>();
-        let (mask, last_mask) = mask.as_chunks::<LANE_COUNT>();
-        let mut add_lanes = |values: &[f64], mask: &[bool]| {
-            for ((sum, &value), &is_selected) in sums.iter_mut().zip(values).zip(mask) {
-                *sum += if is_selected { value } else { -0.0 };
-            }
-        };
-        for (values, mask) in values.iter().zip(mask) {
-            add_lanes(values, mask);
-        }
-        add_lanes(last_values, last_mask);
-        sums.iter().sum()
-    }
 }
 
 /// Reduces `values`.

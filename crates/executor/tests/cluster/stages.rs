@@ -42,7 +42,7 @@ async fn stage_is_deterministic_only_if_a_rerun_gives_the_same_rows() {
     for (sql, expected) in [
         ("select g, count(*), sum(d), avg(d), max(f) from orders group by g order by g", true),
         ("select 1 from orders a left join items b on a.k = b.k and a.d < b.d", true),
-        ("select sum(f) from orders", false),
+        ("select sum(f), avg(f), stddev(f) from orders", true),
         ("select array_agg(id) from orders", false),
         ("select id from orders where k > 1 limit 3", false),
         ("select row_number() over (partition by g) from orders", false),

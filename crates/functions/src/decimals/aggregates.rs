@@ -20,7 +20,9 @@ use super::rows::{DecimalColumn, Operands};
 use super::value::{BigDecimal, Decimal};
 use super::{NUMERIC, create_overflow_error};
 use crate::Kernel;
-use crate::mergeable::{Finalizer, MergeableState, create_state_fields, read_bytes};
+use crate::mergeable::{
+    AccumulatorFactory, Finalizer, MergeableState, create_state_fields, read_bytes,
+};
 
 /// Followed by `sum`, `var`, `var_pop`, `stddev` or `stddev_pop`, it names an aggregate of any
 /// decimal type that returns [`NUMERIC`]. With `DISTINCT`, the argument must have that type too.
@@ -68,7 +70,7 @@ struct ExactSum {
 }
 
 impl ExactSum {
-    #[inline]
+    #[inline(always)]
     fn new(
         inline: Option<Decimal<i256>>,
         compute: impl Fn() -> Result<BigDecimal>,
@@ -77,7 +79,7 @@ impl ExactSum {
         Ok(Self { inline_part: inline.unwrap_or_default(), allocated_part })
     }
 
-    #[inline]
+    #[inline(always)]
     fn add_sum(&mut self, other: &Self) {
         match self.inline_part.try_add(&other.inline_part) {
             Some(sum) if other.allocated_part.is_none() => self.inline_part = sum,
@@ -164,12 +166,12 @@ impl<const N: usize> MergeableState for PowerSums<N> {
         canonicalize_bits(value)
     }
 
-    #[inline]
+    #[inline(always)]
     fn add_term(&mut self, term: Self) {
         self.merge_state(&term);
     }
 
-    #[inline]
+    #[inline(always)]
     fn merge_state(&mut self, other: &Self) {
         self.row_count += other.row_count;
         self.sums.iter_mut().zip(&other.sums).for_each(|(sum, other)| sum.add_sum(other));
@@ -209,22 +211,14 @@ struct DecimalAggregate {
 }
 
 impl DecimalAggregate {
-    /// Returns `None` for the sum.
-    fn find_variance(&self) -> Option<Finalizer<PowerSums<2>>> {
-        Some(Finalizer(match self.name.strip_prefix(AGGREGATE_PREFIX)? {
+    fn create_factory(&self) -> Box<dyn AccumulatorFactory> {
+        Box::new(Finalizer(match &self.name[AGGREGATE_PREFIX.len()..] {
             "var" => |state| finalize_variance(state, "var"),
             "var_pop" => |state| finalize_variance(state, "var_pop"),
             "stddev" => |state| finalize_variance(state, "stddev"),
             "stddev_pop" => |state| finalize_variance(state, "stddev_pop"),
-            _ => return None,
+            _ => return Box::new(SUM),
         }))
-    }
-
-    fn create_accumulator(&self, is_distinct: bool, is_sliding: bool) -> Box<dyn Accumulator> {
-        match self.find_variance() {
-            Some(variance) => variance.create_accumulator(is_distinct, is_sliding),
-            None => SUM.create_accumulator(is_distinct, is_sliding),
-        }
     }
 }
 
@@ -256,14 +250,14 @@ impl AggregateUDFImpl for DecimalAggregate {
     }
 
     fn accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        Ok(self.create_accumulator(arguments.is_distinct, false))
+        Ok(self.create_factory().create_accumulator(arguments.is_distinct, false))
     }
 
     fn create_sliding_accumulator(
         &self,
         arguments: AccumulatorArgs,
     ) -> Result<Box<dyn Accumulator>> {
-        Ok(self.create_accumulator(arguments.is_distinct, true))
+        Ok(self.create_factory().create_accumulator(arguments.is_distinct, true))
     }
 
     fn groups_accumulator_supported(&self, arguments: AccumulatorArgs) -> bool {
@@ -271,9 +265,6 @@ impl AggregateUDFImpl for DecimalAggregate {
     }
 
     fn create_groups_accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
-        Ok(match self.find_variance() {
-            Some(variance) => variance.create_groups_accumulator(),
-            None => SUM.create_groups_accumulator(),
-        })
+        Ok(self.create_factory().create_groups_accumulator())
     }
 }

@@ -20,7 +20,7 @@ pub(super) const fn list_powers(base: u128) -> [u128; 39] {
     powers
 }
 
-/// A signed integer. An operation returns `None` on overflow, and never the least value of the type,
+/// A signed integer. An operation returns `None` if it may overflow, and never the least value of the type,
 /// so negation cannot overflow.
 pub(super) trait Digits: Clone + Ord + Display + Neg<Output = Self> {
     const ZERO: Self;
@@ -36,13 +36,13 @@ pub(super) trait Digits: Clone + Ord + Display + Neg<Output = Self> {
     /// Returns the length of the magnitude in bits.
     fn count_bits(&self) -> u32;
 
-    #[inline]
+    #[inline(always)]
     fn get_magnitude(&self) -> Self {
         if *self < Self::ZERO { -self.clone() } else { self.clone() }
     }
 
     /// Zero has no digits.
-    #[inline]
+    #[inline(always)]
     fn count_digits(&self) -> i32 {
         // The factor is log10(2) in units of 2^-32.
         let estimate = ((u64::from(self.count_bits()) * 1_292_913_987) >> 32) as u32;
@@ -52,7 +52,7 @@ pub(super) trait Digits: Clone + Ord + Display + Neg<Output = Self> {
     }
 
     /// Multiplies by `10^count`, unless `count` is negative.
-    #[inline]
+    #[inline(always)]
     fn append_zeros(&self, count: i32) -> Option<Self> {
         match count {
             ..=0 => Some(self.clone()),
@@ -61,7 +61,7 @@ pub(super) trait Digits: Clone + Ord + Display + Neg<Output = Self> {
     }
 
     /// Rounds halves away from zero. `divisor` must not be zero.
-    #[inline]
+    #[inline(always)]
     fn divide_rounding(&self, divisor: &Self) -> Option<Self> {
         let (quotient, remainder) = self.divide_with_remainder(divisor);
         let remainder = remainder.get_magnitude();
@@ -74,12 +74,12 @@ pub(super) trait Digits: Clone + Ord + Display + Neg<Output = Self> {
 impl Digits for i128 {
     const ZERO: Self = 0;
 
-    #[inline]
+    #[inline(always)]
     fn from_i128(value: i128) -> Self {
         value
     }
 
-    #[inline]
+    #[inline(always)]
     fn to_i128(&self) -> Option<i128> {
         Some(*self)
     }
@@ -88,24 +88,27 @@ impl Digits for i128 {
         value.to_i128().filter(|it| *it != Self::MIN)
     }
 
-    #[inline]
+    #[inline(always)]
     fn get_power_of_ten(exponent: u32) -> Option<Self> {
         POWERS_OF_TEN.get(exponent as usize).map(|power| *power as Self)
     }
 
-    #[inline]
+    #[inline(always)]
     fn try_add(&self, other: &Self) -> Option<Self> {
         self.checked_add(*other).filter(|it| *it != Self::MIN)
     }
 
-    #[inline]
+    #[inline(always)]
     fn try_multiply(&self, other: &Self) -> Option<Self> {
+        if let (Ok(left), Ok(right)) = (i64::try_from(*self), i64::try_from(*other)) {
+            return Some(Self::from(left) * Self::from(right));
+        }
         let magnitude =
             Self::try_from(self.unsigned_abs().checked_mul(other.unsigned_abs())?).ok()?;
         Some(if (self ^ other) < 0 { -magnitude } else { magnitude })
     }
 
-    #[inline]
+    #[inline(always)]
     fn divide_with_remainder(&self, divisor: &Self) -> (Self, Self) {
         let quotient = match (u64::try_from(*self), u64::try_from(*divisor)) {
             (Ok(dividend), Ok(divisor)) => (dividend / divisor).into(),
@@ -114,7 +117,7 @@ impl Digits for i128 {
         (quotient, self - quotient * divisor)
     }
 
-    #[inline]
+    #[inline(always)]
     fn count_bits(&self) -> u32 {
         Self::BITS - self.unsigned_abs().leading_zeros()
     }
@@ -123,37 +126,45 @@ impl Digits for i128 {
 impl Digits for i256 {
     const ZERO: Self = Self::ZERO;
 
+    #[inline]
     fn from_i128(value: i128) -> Self {
         Self::from_i128(value)
     }
 
+    #[inline]
     fn to_i128(&self) -> Option<i128> {
         Self::to_i128(*self)
     }
 
+    #[inline]
     fn from_i256(value: i256) -> Option<Self> {
         Some(value).filter(|it| *it != Self::MIN)
     }
 
+    #[inline]
     fn get_power_of_ten(exponent: u32) -> Option<Self> {
         static POWERS: LazyLock<[i256; 77]> =
             LazyLock::new(|| std::array::from_fn(|it| i256::from(10).wrapping_pow(it as u32)));
         POWERS.get(exponent as usize).copied()
     }
 
+    #[inline]
     fn try_add(&self, other: &Self) -> Option<Self> {
         self.checked_add(*other).and_then(Self::from_i256)
     }
 
+    #[inline]
     fn try_multiply(&self, other: &Self) -> Option<Self> {
-        self.checked_mul(*other).and_then(Self::from_i256)
+        (self.count_bits() + other.count_bits() < 256).then(|| self.wrapping_mul(*other))
     }
 
+    #[inline]
     fn divide_with_remainder(&self, divisor: &Self) -> (Self, Self) {
         let quotient = self.wrapping_div(*divisor);
         (quotient, self.wrapping_sub(quotient.wrapping_mul(*divisor)))
     }
 
+    #[inline]
     fn count_bits(&self) -> u32 {
         256 - self.wrapping_abs().leading_zeros()
     }

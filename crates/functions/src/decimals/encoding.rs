@@ -67,6 +67,7 @@ impl<D: Digits> Decimal<D> {
         Some(if is_negative { -magnitude } else { magnitude })
     }
 
+    #[inline(never)]
     fn join_fields(fields: [u128; 2], exponent: i32, scale: Option<i32>) -> Option<Self> {
         let [high, low] = fields.map(|field| D::from_i128(field as i128));
         let digits = high.append_zeros(LOW_DIGIT_COUNT)?.try_add(&low)?;
@@ -87,13 +88,14 @@ impl<D: Digits> Decimal<D> {
         Some(pack_fields(self.digits < D::ZERO, digit_count - self.scale, [high, 0], self.scale))
     }
 
+    #[inline(never)]
     fn encode_wide_value(&self, digit_count: i32) -> Option<i256> {
         if digit_count == 0 {
             return Some(self.scale.clamp(0, MAX_SCALE).into());
         }
         let kept_scale = self.scale - (digit_count - MAX_DIGIT_COUNT).max(0);
         let rounded = self.round_to(kept_scale)?;
-        if rounded.round_to(self.scale)?.digits != self.digits {
+        if kept_scale < self.scale && rounded.round_to(self.scale)?.digits != self.digits {
             return if kept_scale < 0 { None } else { rounded.encode_bits() };
         }
         let exponent = digit_count - self.scale;

@@ -23,24 +23,24 @@ pub(super) struct Decimal<D> {
 pub(super) type BigDecimal = Decimal<BigInt>;
 
 impl<D: Digits> Decimal<D> {
-    #[inline]
+    #[inline(always)]
     pub(super) fn from_integer(value: i128) -> Self {
         Self { digits: D::from_i128(value), scale: 0 }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn is_zero(&self) -> bool {
         self.digits == D::ZERO
     }
 
     /// Returns the exponent in scientific notation.
-    #[inline]
+    #[inline(always)]
     pub(super) fn get_exponent(&self) -> i32 {
         if self.is_zero() { 0 } else { self.digits.count_digits() - 1 - self.scale }
     }
 
     /// Rounds halves away from zero, or appends zeros.
-    #[inline]
+    #[inline(always)]
     pub(super) fn round_to(&self, scale: i32) -> Option<Self> {
         let digits = match self.scale - scale {
             count @ 1.. => self.digits.divide_rounding(&D::get_power_of_ten(count as u32)?),
@@ -50,7 +50,7 @@ impl<D: Digits> Decimal<D> {
     }
 
     /// Rounds toward zero. Also returns the removed digits.
-    #[inline]
+    #[inline(always)]
     pub(super) fn truncate_to(&self, scale: i32) -> Option<(Self, D)> {
         let (digits, remainder) = match self.scale - scale {
             count @ 1.. => self.digits.divide_with_remainder(&D::get_power_of_ten(count as u32)?),
@@ -59,7 +59,7 @@ impl<D: Digits> Decimal<D> {
         Some((Self { digits, scale }, remainder))
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn round_down(&self) -> Option<Self> {
         let (integer, remainder) = self.truncate_to(0)?;
         integer.try_add(&Self::from_integer(-i128::from(remainder < D::ZERO)))
@@ -80,27 +80,27 @@ impl<D: Digits> Decimal<D> {
     }
 
     /// Returns the digits of both numbers at the greater scale, and that scale.
-    #[inline]
+    #[inline(always)]
     fn align_with(&self, other: &Self) -> Option<(D, D, i32)> {
         let scale = self.scale.max(other.scale);
         let left = self.digits.append_zeros(scale - self.scale)?;
         Some((left, other.digits.append_zeros(scale - other.scale)?, scale))
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn try_add(&self, other: &Self) -> Option<Self> {
         let (left, right, scale) = self.align_with(other)?;
         Some(Self { digits: left.try_add(&right)?, scale })
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn try_multiply(&self, other: &Self) -> Option<Self> {
         let digits = self.digits.try_multiply(&other.digits)?;
         Some(Self { digits, scale: self.scale + other.scale })
     }
 
     /// Returns the truncated integer quotient and the remainder.
-    #[inline]
+    #[inline(always)]
     pub(super) fn divide_with_remainder(&self, divisor: &Self) -> Option<(Self, Self)> {
         let (left, right, scale) = self.align_with(divisor).filter(|_| !divisor.is_zero())?;
         let (quotient, remainder) = left.divide_with_remainder(&right);
@@ -108,7 +108,7 @@ impl<D: Digits> Decimal<D> {
     }
 
     /// Rounds the quotient to the scale that PostgreSQL selects.
-    #[inline]
+    #[inline(always)]
     pub(super) fn try_divide(&self, divisor: &Self) -> Option<Self> {
         let (left, right) = (self.get_leading_group()?, divisor.get_leading_group()?);
         let weight = left.0 - right.0 - i32::from(left.1 <= right.1);
@@ -116,7 +116,7 @@ impl<D: Digits> Decimal<D> {
         self.divide_to_scale(divisor, scale.max(self.scale).max(divisor.scale).clamp(0, MAX_SCALE))
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn divide_to_scale(&self, divisor: &Self, scale: i32) -> Option<Self> {
         let shift = scale - self.scale + divisor.scale;
         let divisor = divisor.digits.append_zeros(-shift).filter(|_| !divisor.is_zero())?;
@@ -125,7 +125,7 @@ impl<D: Digits> Decimal<D> {
 
     /// Returns the weight and the value of the first group of digits that is not zero. The group
     /// before the decimal point has the weight 0.
-    #[inline]
+    #[inline(always)]
     fn get_leading_group(&self) -> Option<(i32, D)> {
         let weight = self.get_exponent().div_euclid(GROUP_DIGIT_COUNT);
         Some((weight, self.truncate_to(-weight * GROUP_DIGIT_COUNT)?.0.digits.get_magnitude()))
@@ -135,7 +135,7 @@ impl<D: Digits> Decimal<D> {
 impl<D: Digits> Neg for Decimal<D> {
     type Output = Self;
 
-    #[inline]
+    #[inline(always)]
     fn neg(self) -> Self {
         Self { digits: -self.digits, scale: self.scale }
     }

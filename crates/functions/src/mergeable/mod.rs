@@ -47,23 +47,27 @@ pub(crate) trait MergeableState: Clone + Debug + Default + Send + Sync + 'static
 #[derive(Clone, Debug)]
 pub(crate) struct Finalizer<S: MergeableState>(pub(crate) fn(&S) -> Result<Option<Value<S>>>);
 
-impl<S: MergeableState> Finalizer<S> {
-    pub(crate) fn create_accumulator(
-        self,
-        is_distinct: bool,
-        is_sliding: bool,
-    ) -> Box<dyn Accumulator> {
+/// A [`Finalizer`] of any state.
+pub(crate) trait AccumulatorFactory {
+    fn create_accumulator(&self, is_distinct: bool, is_sliding: bool) -> Box<dyn Accumulator>;
+    fn create_groups_accumulator(&self) -> Box<dyn GroupsAccumulator>;
+}
+
+impl<S: MergeableState> AccumulatorFactory for Finalizer<S> {
+    fn create_accumulator(&self, is_distinct: bool, is_sliding: bool) -> Box<dyn Accumulator> {
         match (is_distinct, is_sliding) {
-            (true, _) => Box::new(DistinctAccumulator::new(self)),
-            (_, true) => Box::new(SlidingAccumulator::new(self)),
-            _ => Box::new(SingleState { finalizer: self, state: S::default() }),
+            (true, _) => Box::new(DistinctAccumulator::new(self.clone())),
+            (_, true) => Box::new(SlidingAccumulator::new(self.clone())),
+            _ => Box::new(SingleState { finalizer: self.clone(), state: S::default() }),
         }
     }
 
-    pub(crate) fn create_groups_accumulator(self) -> Box<dyn GroupsAccumulator> {
-        Box::new(GroupStates::new(self))
+    fn create_groups_accumulator(&self) -> Box<dyn GroupsAccumulator> {
+        Box::new(GroupStates::new(self.clone()))
     }
+}
 
+impl<S: MergeableState> Finalizer<S> {
     fn compute_results(&self, states: &[S]) -> Result<ArrayRef> {
         let results: PrimitiveArray<S::Arrow> = states.iter().map(self.0).collect::<Result<_>>()?;
         Ok(Arc::new(results.with_data_type(S::DATA_TYPE)))

@@ -3,6 +3,7 @@
 //! States are arrays of *entries*: first the spare ones, then those of each group in turn.
 
 mod deduplication;
+mod float_sums;
 mod general;
 mod lists;
 mod native;
@@ -10,6 +11,7 @@ mod strings;
 
 use std::borrow::Cow;
 use std::iter::zip;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array};
@@ -59,11 +61,15 @@ struct UsedGroups<'a> {
 }
 
 impl UsedGroups<'_> {
+    fn list_entries(self, group: u32) -> Range<usize> {
+        let start = SPARE_ENTRY_COUNT as usize + group as usize * self.lane_count;
+        start..start + self.lane_count
+    }
+
     /// Returns the state of each group, by combining its entries.
     fn merge_lanes<T: Copy>(self, entries: &[T], combine: impl Fn(T, T) -> T) -> Vec<T> {
         let merge_group = |&group: &u32| {
-            let lanes = &entries[SPARE_ENTRY_COUNT as usize + group as usize * self.lane_count..]
-                [..self.lane_count];
+            let lanes = &entries[self.list_entries(group)];
             lanes[1..].iter().fold(lanes[0], |state, &lane| combine(state, lane))
         };
         self.groups.iter().map(merge_group).collect()

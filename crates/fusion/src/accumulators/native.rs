@@ -6,15 +6,16 @@
 use std::iter::zip;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array, UInt64Array};
+use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::DataType;
 use datafusion::common::Result;
-use shoal_vector::loops::{fold_pairs, map_values, sum_floats, update_pairs};
+use shoal_vector::loops::{fold_pairs, map_values, update_pairs};
 use shoal_vector::{
     Code, CodedVector, Selection, Values, Vector, create_integer_array, with_codes,
 };
 
+use super::float_sums::FloatSums;
 use super::{Assignment, UsedGroups, scatter};
 use crate::create_fallback_error;
 use crate::program::NativeFunction;
@@ -29,7 +30,7 @@ pub(super) struct NativeAccumulator {
 enum State {
     None,
     IntegerSums(IntegerSums),
-    FloatSums(Vec<f64>),
+    FloatSums(FloatSums),
     Extrema(Vec<i64>),
 }
 
@@ -38,9 +39,7 @@ impl NativeAccumulator {
         let state = match function {
             NativeFunction::Count => State::None,
             NativeFunction::SumIntegers => State::IntegerSums(IntegerSums::default()),
-            NativeFunction::SumFloats | NativeFunction::AverageFloats => {
-                State::FloatSums(Vec::new())
-            }
+            NativeFunction::SumFloats => State::FloatSums(FloatSums::new()),
             NativeFunction::Min | NativeFunction::Max => State::Extrema(Vec::new()),
         };
         Self { function, null_counts: Vec::new(), state }
@@ -77,15 +76,7 @@ impl NativeAccumulator {
                 sums.add_values(vector, base, &input, entry_count)?
             }
             (State::FloatSums(sums), Values::Floats(values)) => {
-                sums.resize(entry_count, -0.0);
-                match assignment {
-                    Assignment::Single(entry) => {
-                        sums[*entry] += sum_floats(values, &selection.get_mask())
-                    }
-                    Assignment::Each(entries) => {
-                        scatter(sums, entries, values, |sum, value| sum + value)
-                    }
-                }
+                sums.add_values(vector, values, selection, assignment, entry_count);
             }
             (State::Extrema(extrema), values) => {
                 let (vector, base) = match values {
@@ -110,7 +101,7 @@ impl NativeAccumulator {
         let word_count = match &self.state {
             State::None => 0,
             State::IntegerSums(sums) => sums.recent.capacity() + 2 * sums.totals.capacity(),
-            State::FloatSums(sums) => sums.capacity(),
+            State::FloatSums(sums) => sums.get_memory_bytes() / size_of::<i64>(),
             State::Extrema(extrema) => extrema.capacity(),
         };
         (self.null_counts.capacity() + word_count) * size_of::<i64>()
@@ -133,43 +124,29 @@ impl NativeAccumulator {
             .then(|| counts.iter().map(|&count| count > 0).collect::<NullBuffer>());
         let value: ArrayRef = match &mut self.state {
             State::None => return Ok(vec![Arc::new(Int64Array::from(counts))]),
-            State::FloatSums(sums) => {
-                let sums = used.merge_lanes(sums, |left, right| left + right);
-                if !sums.iter().all(|sum| sum.is_finite()) {
-                    return Err(create_fallback_error("a sum of floats may have overflowed"));
-                }
-                Arc::new(Float64Array::new(sums.into(), nulls.clone()))
-            }
+            State::FloatSums(sums) => sums.encode_states(used, &counts),
             State::Extrema(extrema) => {
                 let select = if self.function == NativeFunction::Min { i64::min } else { i64::max };
                 let extrema = used.merge_lanes(extrema, select);
                 if *data_type == DataType::Float64 {
                     let floats =
                         map_values(&extrema, |rank| f64::from_bits(invert_negative(rank) as u64));
-                    Arc::new(Float64Array::new(floats.into(), nulls.clone()))
+                    Arc::new(Float64Array::new(floats.into(), nulls))
                 } else {
-                    create_integer_array(data_type, &extrema, nulls.clone(), |value| value)?
+                    create_integer_array(data_type, &extrema, nulls, |value| value)?
                 }
             }
             State::IntegerSums(sums) => {
                 match (sums.finish(used), data_type) {
                     (sums, DataType::Decimal128(..)) => Arc::new(
-                        Decimal128Array::new(sums.into(), nulls.clone())
-                            .with_data_type(data_type.clone()),
+                        Decimal128Array::new(sums.into(), nulls).with_data_type(data_type.clone()),
                     ),
                     // DataFusion's sum wraps too. The binder widens any argument for which it could.
-                    (sums, _) => {
-                        create_integer_array(data_type, &sums, nulls.clone(), |sum| sum as i64)?
-                    }
+                    (sums, _) => create_integer_array(data_type, &sums, nulls, |sum| sum as i64)?,
                 }
             }
         };
-        if self.function != NativeFunction::AverageFloats {
-            return Ok(vec![value]);
-        }
-        // The final aggregate would divide by a count of 0 that is not NULL.
-        let counts = counts.iter().map(|&count| count as u64).collect();
-        Ok(vec![Arc::new(UInt64Array::new(counts, nulls)), value])
+        Ok(vec![value])
     }
 }
 

@@ -7,8 +7,6 @@ use arrow::array::{
     downcast_primitive_array, make_comparator, new_null_array,
 };
 use arrow::compute::{SortOptions, concat, interleave, sort_limit, sum};
-use arrow::datatypes::Float64Type;
-use arrow::error::ArrowError;
 use datafusion::common::{Result, internal_err};
 use serde::{Deserialize, Serialize};
 
@@ -39,12 +37,6 @@ impl Merge {
         if self != Self::Sum {
             return Ok(sort_limit(values, Some(self.get_sort_options()), Some(1))?);
         }
-        if let Some(floats) = values.as_primitive_opt::<Float64Type>() {
-            return Ok(create_array(
-                floats,
-                [Some(floats.iter().flatten().try_fold(0.0, add_floats)?)],
-            ));
-        }
         downcast_primitive_array!(
             values => Ok(create_array(values, [sum(values)])),
             other => internal_err!("cannot add values of type {other}")
@@ -62,12 +54,6 @@ impl Merge {
             let sources: Vec<_> = (0..values.len()).map(select).collect();
             return Ok(interleave(&[values, carried], &sources)?);
         }
-        if let Some(floats) = values.as_primitive_opt::<Float64Type>() {
-            let carried = carried.as_primitive::<Float64Type>().value(0);
-            let sums =
-                floats.iter().map(|value| add_floats(value.unwrap_or(0.0), carried).map(Some));
-            return Ok(create_array(floats, sums.collect::<Result<Vec<_>, _>>()?));
-        }
         downcast_primitive_array!(
             values => Ok(add_value(values, carried.as_primitive())),
             other => internal_err!("cannot add values of type {other}")
@@ -78,14 +64,6 @@ impl Merge {
     fn get_sort_options(self) -> SortOptions {
         SortOptions::new(self == Self::Max, false)
     }
-}
-
-fn add_floats(left: f64, right: f64) -> Result<f64, ArrowError> {
-    if (left + right).is_infinite() && left.is_finite() && right.is_finite() {
-        return Err(ArrowError::ArithmeticOverflow(format!("{left:e} + {right:e}")));
-    }
-    // Arrow would sort a NaN first if the processor has set its sign.
-    Ok(if (left + right).is_nan() { f64::NAN.abs() } else { left + right })
 }
 
 /// It wraps, as DataFusion's `sum` does. The binder chooses types that are wide enough.

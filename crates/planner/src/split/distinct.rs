@@ -165,8 +165,8 @@ fn is_supported(function: &AggregateFunctionExpr) -> bool {
     matches!(function.fun().name(), "count" | "sum" | "min" | "max")
         && function.expressions().len() == 1
         && function.order_bys().is_empty()
-        // As a group key, `-0.0` would lose its sign.
-        && !(function.is_distinct() && function.field().data_type().is_floating())
+        // As a group key, `-0.0` would lose its sign. A sum of sums would be rounded twice.
+        && !(function.field().data_type().is_floating() && (function.is_distinct() || function.fun().name() == "sum"))
 }
 
 /// Returns one grouping set for each of `values`. If it `marks_first_set`, a constant follows the

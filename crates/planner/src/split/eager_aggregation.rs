@@ -55,9 +55,9 @@ impl Splitter<'_> {
     ) -> Result<Option<PlanRef>> {
         let (group_by, functions) = (aggregate.group_expr(), aggregate.aggr_expr());
         let has_small_states = functions.iter().all(|function| {
-            let is_mergeable =
-                is_order_independent(function) || matches!(function.fun().name(), "sum" | "avg");
-            is_mergeable && !function.is_distinct() && function.order_bys().is_empty()
+            is_order_independent(function)
+                && !function.is_distinct()
+                && function.order_bys().is_empty()
         });
         if *aggregate.mode() != AggregateMode::Single
             || group_by.has_grouping_set()

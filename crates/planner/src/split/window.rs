@@ -141,10 +141,10 @@ impl<'a> DivisibleWindow<'a> {
             .ok()
             .filter(|_| !aggregate.is_distinct())?;
         let result_type = aggregate.field().data_type().clone();
-        // The extrema of floats depend on where a NaN is.
+        // The extrema of floats depend on where a NaN is, and their sums would be rounded twice.
         let (value, merge) = match aggregate.fun().name() {
             "count" => (is_not_null(argument).ok()?, Merge::Sum),
-            "sum" if result_type.is_numeric() => (argument, Merge::Sum),
+            "sum" if result_type.is_integer() || result_type.is_decimal() => (argument, Merge::Sum),
             "min" if !result_type.is_floating() => (argument, Merge::Min),
             "max" if !result_type.is_floating() => (argument, Merge::Max),
             _ => return None,

@@ -15,7 +15,7 @@ use shoal_core::ErrorKind;
 use shoal_functions::error::wrap_error;
 use shoal_functions::json::builders;
 use shoal_functions::{
-    collections, floats, interval, interval_sums, lists, nested, nth_element, ordered_sets,
+    collections, interval, interval_sums, lists, nested, nth_element, ordered_sets,
 };
 
 use super::arrays::map_elements;
@@ -24,8 +24,8 @@ use super::keys::{
 };
 use super::{
     AggregateCall, Bound, Definition, Function, INTERVAL, Kind, SortKey, SqlType, TEXT, Typer,
-    call_builtin, call_function, call_kernel, create_case, create_list_type,
-    create_signature_error, create_unsupported_error,
+    call_builtin, call_function, call_kernel, create_list_type, create_signature_error,
+    create_unsupported_error,
 };
 
 /// The standard error of DataFusion's HyperLogLog sketch: 1.04 divided by the root of 2^14 registers.
@@ -94,36 +94,14 @@ impl Typer {
 
     /// Binds `sum` or `avg` of floats or intervals.
     pub(super) fn bind_sum(&self, call: AggregateCall) -> Result<Bound> {
-        let (value, is_sum) = (call.arguments[0].clone(), call.name == "sum");
-        let sum = match value.get_kind() {
-            Kind::Interval | Kind::Time => return self.bind_interval_sum(&call, value),
-            Kind::Float if call.has_moving_frame() => {
-                call.apply("sum", vec![value.clone().cast_to(&DataType::Float64)])?
-            }
-            // `DISTINCT` drops the sign of a zero, but the sum of negative zeros is negative.
-            Kind::Float if is_sum && call.is_distinct && call.window.is_none() => {
-                let signs =
-                    call_kernel(floats::HAS_SIGN, [value.expr.clone()], &DataType::Boolean)?;
-                let arguments = [
-                    call.apply_to_arguments("sum")?.expr,
-                    call.apply("bool_and", vec![signs])?.expr,
-                ];
-                call_kernel(floats::SIGN_ZERO, arguments, &DataType::Float64)?
-            }
-            Kind::Float => call.apply_to_arguments(call.name)?,
-            Kind::Unknown => {
-                call.apply(call.name, vec![self.coerce(value.clone(), &SqlType::DOUBLE)?])?
-            }
-            _ => return Err(create_signature_error(&format!("function {}", call.name), [&value])),
-        };
-        if is_sum && value.get_kind() == Kind::Float {
-            return self.convert_operand(sum, value.sql_type.data_type);
-        } else if is_sum || !call.has_moving_frame() {
-            return Ok(sum);
+        let value = self.convert_like(call.arguments[0].clone(), &SqlType::DOUBLE)?;
+        match value.get_kind() {
+            Kind::Interval | Kind::Time => self.bind_interval_sum(&call, value),
+            Kind::Float if call.name == "sum" => self
+                .convert_operand(call.apply("sum", vec![value.clone()])?, value.sql_type.data_type),
+            Kind::Float => call.apply("avg", vec![value]),
+            _ => Err(create_signature_error(&format!("function {}", call.name), [&value])),
         }
-        // Unlike the sum of negative zeros, their average has no sign.
-        let sum = call_kernel(floats::ADD, [sum.expr, lit(0.0)], &DataType::Float64)?;
-        self.bind_arithmetic(sum, Operator::Divide, call.apply_to_arguments("count")?)
     }
 
     fn bind_interval_sum(&self, call: &AggregateCall, value: Bound) -> Result<Bound> {
@@ -322,36 +300,17 @@ impl Typer {
     /// Binds a variance, a standard deviation or a median of floats.
     pub(super) fn bind_variance(&self, mut call: AggregateCall) -> Result<Bound> {
         call.arguments[0] = self.convert_like(call.arguments[0].clone(), &SqlType::DOUBLE)?;
-        let result = call.apply_to_arguments(call.name)?;
-        if !call.name.ends_with("_pop") {
-            return Ok(result);
-        }
-        // DataFusion's result for one value is 0, even if that value is not finite.
-        let zero = floats::MULTIPLY
-            .call([call.apply_to_arguments("sum")?.expr, lit(0.0)], &DataType::Float64)?;
-        call_kernel(floats::ADD, [result.expr, zero], &DataType::Float64)
+        call.apply_to_arguments(call.name)
     }
 
     /// Binds a statistic of two floats.
     pub(super) fn bind_regression(&self, call: AggregateCall) -> Result<Bound> {
-        let apply = |name| call.apply_to_arguments(name).map(|it| it.expr);
         let result = call.apply_to_arguments(call.name)?;
-        let fallback = match call.name {
-            // DataFusion's `corr` is NULL for NaN.
-            "corr" => {
-                let (sxx, syy) = (apply("regr_sxx")?, apply("regr_syy")?);
-                let has_spread = sxx.clone().not_eq(lit(0.0)).and(syy.clone().not_eq(lit(0.0)));
-                let arguments = [apply("regr_sxy")?, call_builtin("sqrt", vec![sxx * syy])];
-                return Ok(call_kernel(floats::DIVIDE, arguments, &DataType::Float64)?
-                    .guard_with(has_spread));
-            }
-            // DataFusion's value for an empty frame is NULL.
-            "regr_count" if call.window.is_some() => lit(0_u64),
-            // PostgreSQL's value for a horizontal line is 1, where DataFusion's is NULL.
-            "regr_r2" => create_case(apply("regr_sxx")?.gt(lit(0.0)), lit(1.0), None),
-            _ => return Ok(result),
-        };
-        Ok(result.map_expr(|it| call_builtin("coalesce", vec![it, fallback])))
+        // DataFusion's count for an empty frame is NULL.
+        Ok(match call.name == "regr_count" && call.window.is_some() {
+            true => result.map_expr(|it| call_builtin("coalesce", vec![it, lit(0_u64)])),
+            false => result,
+        })
     }
 
     /// Binds one of DataFusion's interpolating aggregates, whose value may be the key of `WITHIN GROUP`.

@@ -16,6 +16,7 @@ use datafusion::physical_expr::window::{
 };
 use itertools::Itertools;
 use shoal_core::check_preemption;
+use shoal_functions::float_aggregates::sum_as_integers;
 use shoal_planner::get_builtin;
 
 use super::frames::{Bound, Partitions, reduce_frames};
@@ -77,9 +78,7 @@ impl Function {
                 return None;
             }
             ("count", _) => Kind::Count,
-            ("sum" | "pg.moving_sum", Int64 | Decimal128(..) | Decimal256(..) | Float64) => {
-                Kind::Sum
-            }
+            ("sum", Int64 | Decimal128(..) | Decimal256(..) | Float64) => Kind::Sum,
             ("avg", Float64) => Kind::Average,
             ("min", _) => Kind::Min,
             ("max", _) => Kind::Max,
@@ -171,16 +170,15 @@ impl FramedFunction {
             DataType::Decimal128(..) => Arc::new(summation.add_values::<Decimal128Type>(&values)),
             DataType::Decimal256(..) => Arc::new(summation.add_values::<Decimal256Type>(&values)),
             _ => {
-                let (_, mut sums, nulls) =
-                    summation.add_values::<Float64Type>(&values).into_parts();
-                if !sums.iter().all(|sum| sum.is_finite()) {
-                    return None;
-                } else if self.kind == Kind::Average {
-                    // Unlike the sum of negative zeros, their average has no sign.
+                let terms = summation.list_terms::<Float64Type>(&values);
+                let mut sums = sum_as_integers(&terms, |it| {
+                    reduce_frames(it, summation.frames, 0, i128::wrapping_add)
+                })?;
+                if self.kind == Kind::Average {
                     let pairs = std::iter::zip(&sums, &summation.counts);
-                    sums = pairs.map(|(sum, &count)| (sum + 0.0) / count.max(1) as f64).collect();
+                    sums = pairs.map(|(sum, &count)| sum / count.max(1) as f64).collect();
                 }
-                Arc::new(Float64Array::new(sums, nulls))
+                Arc::new(Float64Array::new(sums.into(), summation.find_empty_frames()))
             }
         })
     }
@@ -197,15 +195,26 @@ struct Summation<'a> {
 impl Summation<'_> {
     /// DataFusion's sum wraps too. The binder widens any argument for which it could.
     fn add_values<T: ArrowPrimitiveType>(&self, values: &ArrayRef) -> PrimitiveArray<T> {
-        // Unlike `0.0`, `-0.0` changes no sum.
-        let zero = T::Native::ZERO.neg_wrapping();
+        let sums = reduce_frames(
+            self.list_terms::<T>(values),
+            self.frames,
+            T::Native::ZERO,
+            T::Native::add_wrapping,
+        );
+        PrimitiveArray::new(sums.into(), self.find_empty_frames())
+            .with_data_type(values.data_type().clone())
+    }
+
+    /// Returns `values`, with a zero for each row that does not count.
+    fn list_terms<T: ArrowPrimitiveType>(&self, values: &ArrayRef) -> Vec<T::Native> {
         let mut terms = values.as_primitive::<T>().values().to_vec();
         if let Some(nulls) = &self.nulls {
-            (!nulls.inner()).set_indices().for_each(|row| terms[row] = zero);
+            (!nulls.inner()).set_indices().for_each(|row| terms[row] = T::Native::ZERO);
         }
-        let sums = reduce_frames(terms, self.frames, zero, T::Native::add_wrapping);
-        let nulls =
-            self.counts.contains(&0).then(|| self.counts.iter().map(|&it| it > 0).collect());
-        PrimitiveArray::new(sums.into(), nulls).with_data_type(values.data_type().clone())
+        terms
+    }
+
+    fn find_empty_frames(&self) -> Option<NullBuffer> {
+        self.counts.contains(&0).then(|| self.counts.iter().map(|&it| it > 0).collect())
     }
 }
