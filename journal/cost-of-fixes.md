@@ -64,7 +64,7 @@ The store's requests per answered query include background work, such as polls o
 
 S3 prices a LIST above a GET or a HEAD, so fewer requests need not cost less.
 
-No cause was isolated. The suspect for the lake's requests is [the two listings](bug-wrong-20-hadoop-versions.md) of each
+No cause was isolated. The suspect for the lake's requests is [the two listings](bugs/wrong-20-hadoop-versions.md) of each
 lookup in the Hadoop layout, and for the ledger's HEAD the read after each accept. Scan planning is
 `shoal_catalog_scan_planning_microseconds_total`, an elapsed time that the machine's load also affects. Its suspect is
 that dashboards are now planned on the compute threads, of which these nodes had one each.

@@ -93,7 +93,7 @@ Listing twice and comparing the hint left 2 of 310. Reading only the names left 
 ## Known wrong results and their tests
 
 `scan::` is `crates/scan/tests/scan`, `catalog::` is `crates/catalog/tests/catalog`, and `python::` is
-`python/tests/test_tables.py`. Each defect was put back into the code, and made a test in its row fail.
+`python/tests/tables/test_tables.py`. Each defect was put back into the code, and made a test in its row fail.
 Shoal skipped no pages then, so that defect was planted as lists that are shifted by one page. The first test
 of promotion did not notice a literal that wraps to 32 bits, because its only value was 7.
 

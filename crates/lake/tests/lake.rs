@@ -1,4 +1,4 @@
-//! Tests of the public API. `python/tests/test_lake.py` checks the Iceberg metadata with pyiceberg.
+//! Tests of the public API. `python/tests/tools/test_lake.py` checks the Iceberg metadata with pyiceberg.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs::{self, File};

@@ -1,4 +1,4 @@
-//! The mixed benchmark's templates. `python/tests/test_mixed.py` checks its lake and its answers.
+//! The mixed benchmark's templates. `python/tests/tools/test_mixed.py` checks its lake and its answers.
 
 use std::collections::HashSet;
 use std::time::Duration;

@@ -16,11 +16,11 @@ from uuid import UUID
 
 import pyarrow as pa
 import pytest
-from iceberg_views import create_view_metadata, register_view
 from playwright.sync_api import Page, sync_playwright
 from pyiceberg.catalog.sql import SqlCatalog
 
 from shoal_check.cluster import find_free_address, is_healthy, run_server
+from support.iceberg_views import create_view_metadata, register_view
 
 from .tables import SAMPLE_ROW, SHIPMENTS
 

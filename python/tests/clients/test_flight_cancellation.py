@@ -4,7 +4,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from adbc_driver_flightsql import dbapi
-from nodes import wait_until
+
+from support.nodes import wait_until
 
 from .tables import ENDLESS_QUERY
 

@@ -1,0 +1,20 @@
+# PROM-81: a slow or partly failing ledger broke deadlines and readiness
+
+**Found by** a tester (a model). The tests are in `python/tests/ledger/test_degraded_ledger.py`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| With 1.5 s for each request, a query failed 69 s after its driver's death | The margin for the last lookup and the commit was always 4 s | It is 12 times the latency of the lookup's reads if that is more, up to half of the timeout |
+| A node whose manifest writes failed kept taking dashboards, which took 8.7 s | Any successful request cleared the fault, and the probe wrote only under `challenges/` | A failed commit withdraws the node until it can write under `results/` |
+
+Both tests failed before.
+
+**Limit.** The deadline is still missed if reads take over a 24th of the timeout, or become slow only after the lookups that follow the takeover.
+
+**Open**, with expected failures. No fix was tried, for lack of time.
+
+- A node whose ledger writes are slow stays ready, because the probe of the store's link is a read.
+- A second outage of the store can delay a driver's release beyond 5 s after its hand-off. It then counts as lost, and a long query fails with `57P02`.
+  The ledger's records do not distinguish that from a driver that was cut off alone.
+
+**A regression.** A second tester (a model) throttled two of the 16 prefixes of `results/`, and at times every node withdrew. A failed commit now counts only if no other commit of the node succeeded meanwhile (`test_one_throttled_manifest_withdraws_no_node`).

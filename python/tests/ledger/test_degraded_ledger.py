@@ -1,0 +1,135 @@
+"""Takeover timeouts and readiness while the ledger is slow, or fails only some writes."""
+
+import os
+import signal
+import threading
+import time
+
+import pytest
+import requests
+
+from faults.test_hand_offs import ARGUMENTS, ENDLESS_QUERY, get_status
+from ledger.test_ledger_retention import fetch_result, start_proxied_node
+from support.http_mocks import forward_request
+from support.local_nodes import LocalNodes, is_ready, run_query, submit_query
+from support.nodes import LOG_NAME, wait_until
+
+THROTTLED_REPLY = 503, {}, b"<Error><Code>SlowDown</Code></Error>"
+
+
+@pytest.fixture
+def store(start_stand_in):
+    with start_stand_in() as store:
+        yield store
+
+
+@pytest.fixture
+def start_pair(binary_directory, store):
+    """Return a healthy node, and one whose requests `inject_fault` may delay or answer."""
+
+    def start(inject_fault, arguments=ARGUMENTS) -> tuple[dict, dict]:
+        def create_reply(request, body):
+            return inject_fault(request) or forward_request(store, request, body)
+
+        healthy = nodes.start_node(*arguments, environment=store.get_environment())
+        faulty = start_proxied_node(nodes, store, create_reply, *arguments)
+        nodes.wait_for_members()
+        return healthy, faulty
+
+    with LocalNodes(binary_directory, store.root, "s3:/") as nodes:
+        yield start
+
+
+def test_takeover_timeout_is_met_with_a_slow_ledger(start_pair):
+    is_slow = threading.Event()
+    driver, successor = start_pair(lambda _: time.sleep(1.2 * is_slow.is_set()))
+    query_id = submit_query(driver, ENDLESS_QUERY, settings={"shoal.takeover_timeout": "40s"})
+    is_slow.set()
+
+    os.kill(driver["pid"], signal.SIGKILL)
+
+    killed_at = time.monotonic()
+    assert fetch_result(successor, query_id) == "57P02"
+    assert time.monotonic() - killed_at < 40
+
+
+def test_node_whose_commits_fail_withdraws_until_it_can_write_results(start_pair, store):
+    is_faulty = threading.Event()
+
+    def refuse_results(request):
+        is_refused = is_faulty.is_set() and request.command == "PUT" and "/results/" in request.path
+        return THROTTLED_REPLY if is_refused else None
+
+    _, faulty = start_pair(refuse_results)
+    is_faulty.set()
+    submit_query(faulty, "SELECT 1")
+
+    wait_until(lambda: "takes no work" in (store.root / LOG_NAME).read_text())
+    for _ in range(10):
+        time.sleep(0.3)
+        assert run_query(faulty, "SELECT 2") == [(2,)]
+        assert not is_ready(faulty)
+    is_faulty.clear()
+    wait_until(lambda: is_ready(faulty))
+
+
+def test_one_throttled_manifest_withdraws_no_node(binary_directory, store):
+    throttled_paths = []
+
+    def create_reply(request, body):
+        if request.command == "PUT" and "/results/" in request.path and b"throttled" in body:
+            throttled_paths.append(request.path)
+            return THROTTLED_REPLY
+        return forward_request(store, request, body)
+
+    with LocalNodes(binary_directory, store.root, "s3:/") as nodes:
+        node = start_proxied_node(nodes, store, create_reply)
+        submit_query(node, "SELECT 'throttled'")
+        # A commit is retried for 8 s.
+        end_time = time.monotonic() + 14
+        while time.monotonic() < end_time:
+            assert run_query(node, "SELECT random() < 1") == [(True,)]
+            time.sleep(0.2)
+        assert throttled_paths
+        assert "takes no work" not in (store.root / LOG_NAME).read_text()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="PROM-81: the store's probe is a read"
+)
+def test_node_whose_ledger_writes_are_slow_forwards_its_queries(start_pair):
+    is_slow = threading.Event()
+    healthy, faulty = start_pair(
+        lambda it: time.sleep(2 * (is_slow.is_set() and it.command == "PUT")), arguments=[]
+    )
+    is_slow.set()
+
+    drivers, end_time = [], time.monotonic() + 12
+    while time.monotonic() < end_time:
+        drivers.append(get_status(healthy, submit_query(faulty, "SELECT 1"))["driver"])
+        time.sleep(1)
+
+    assert set(drivers[1:]) == {healthy["id"]}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="PROM-81: a late release counts as a loss"
+)
+def test_second_store_outage_that_delays_a_release_fails_no_query(start_pair, store):
+    has_outage = threading.Event()
+    successor, driver = start_pair(lambda _: THROTTLED_REPLY if has_outage.is_set() else None)
+    query_id = submit_query(driver, ENDLESS_QUERY, settings={"shoal.takeover_timeout": "30s"})
+    deadline = time.monotonic() + 45
+
+    # The successor is the first to reach the store between the two outages.
+    has_outage.set()
+    wait_until((store.root / f"ledger/progress/{query_id}/1.epoch").exists)
+    requests.put(f"{store.endpoint}/_shoal/profile", json={"outage": "unavailable"})
+    has_outage.clear()
+    time.sleep(7)
+    requests.put(f"{store.endpoint}/_shoal/profile", json={"outage": None})
+
+    while time.monotonic() < deadline:
+        assert get_status(successor, query_id)["state"] == "running"
+        time.sleep(0.5)
+    assert get_status(successor, query_id)["state"] == "running"

@@ -1,0 +1,134 @@
+"""A full ledger store keeps its results readable, and its running queries get an outcome."""
+
+import os
+import signal
+import threading
+from contextlib import suppress
+
+import pytest
+import requests
+
+from ledger.test_ledger_retention import (
+    fetch_result,
+    list_result_files,
+    save_result,
+    start_proxied_node,
+    stop_nodes,
+)
+from support.http_mocks import forward_request
+from support.local_nodes import LocalNodes, call_api, is_ready, submit_query
+from support.nodes import wait_until
+
+NO_SPACE_REPLY = 507, {}, b"<Error><Code>XMinioStorageFull</Code></Error>"
+MD5_SQL = "SELECT md5(n::text) FROM generate_series(1, 60000) t(n)"
+
+
+@pytest.fixture
+def store(start_stand_in):
+    with start_stand_in() as store:
+        yield store
+
+
+@pytest.fixture
+def nodes(binary_directory, store):
+    with LocalNodes(binary_directory, store.root, "s3:/") as nodes:
+        yield nodes
+
+
+def test_node_that_starts_on_a_full_store_serves_results_and_joins_later(nodes, store):
+    has_space = threading.Event()
+
+    def refuse_writes(request, body):
+        is_refused = request.command == "PUT" and not has_space.is_set()
+        return NO_SPACE_REPLY if is_refused else forward_request(store, request, body)
+
+    peer = nodes.start_node(environment=store.get_environment())
+    query_id = save_result(peer, MD5_SQL, idempotency_key="key")
+
+    node = start_proxied_node(nodes, store, refuse_writes, "--result-retention=1h")
+
+    wait_until(lambda: is_ready(node))
+    assert fetch_result(node, query_id) == fetch_result(peer, query_id)
+    assert submit_query(node, MD5_SQL, idempotency_key="key") == query_id
+    assert call_api(node, "/v1/queries", sql="SELECT 1").json()["error"]["code"] == "58030"
+    has_space.set()
+    assert fetch_result(peer, save_result(node)) == [[1]]
+    nodes.wait_for_members()
+    assert (store.root / "ledger/retentions/3600").exists()
+
+
+def wait_for_outcome(node: dict, query_id: str) -> dict:
+    path = f"/v1/queries/{query_id}"
+    wait_until(lambda: call_api(node, path).json()["state"] != "running")
+    return call_api(node, path).json()
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_query_whose_manifest_does_not_fit_fails_and_frees_the_store(nodes, store, node_count):
+    is_committing = threading.Event()
+
+    def refuse_writes(request, body):
+        if request.command == "PUT" and request.path.endswith(".manifest"):
+            is_committing.set()
+        if request.command == "PUT" and is_committing.is_set() and list_result_files(store):
+            return NO_SPACE_REPLY
+        return forward_request(store, request, body)
+
+    nodes.write_table("s.t", {"n": range(6000)}, file_count=6)
+    node, *_ = [start_proxied_node(nodes, store, refuse_writes) for _ in range(node_count)]
+    nodes.wait_for_members()
+
+    status = wait_for_outcome(node, submit_query(node, "SELECT rpad(n::text, 1000) FROM s.t"))
+
+    assert status["error"]["code"] == "58030"
+    assert "no space left" in status["error"]["message"]
+    assert fetch_result(node, save_result(node)) == [[1]]
+
+
+def measure_ledger_bytes(store) -> int:
+    size_bytes = 0
+    for path in store.root.glob("ledger/**/*"):
+        with suppress(FileNotFoundError):
+            size_bytes += path.stat().st_size if path.is_file() else 0
+    return size_bytes
+
+
+@pytest.mark.parametrize(
+    "excess_bytes",
+    [
+        0,
+        pytest.param(
+            1 << 20,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="CRASH-9: a crashed driver's commit may still be applied",
+            ),
+        ),
+    ],
+)
+def test_query_that_fills_the_store_can_be_cancelled_after_a_crash(nodes, store, excess_bytes):
+    quotas = []
+
+    def enforce_quota(request, body):
+        """From the first commit, the ledger exceeds its quota by `excess_bytes`."""
+        if request.command == "PUT" and request.path.endswith(".manifest") and not quotas:
+            quotas.append(measure_ledger_bytes(store) - excess_bytes)
+        is_limited = request.command == "PUT" and quotas
+        if is_limited and measure_ledger_bytes(store) + len(body) > quotas[0]:
+            return NO_SPACE_REPLY
+        return forward_request(store, request, body)
+
+    node = start_proxied_node(nodes, store, enforce_quota)
+    wait_until(lambda: any(store.root.glob("ledger/system/query_log/_nodes/*")))
+    query_id = submit_query(node, MD5_SQL)
+    wait_until(lambda: quotas)
+    os.kill(node["pid"], signal.SIGKILL)
+    stop_nodes(nodes)
+    node = start_proxied_node(nodes, store, enforce_quota)
+
+    assert requests.delete(f"http://{node['http']}/v1/queries/{query_id}").ok
+
+    assert wait_for_outcome(node, query_id)["state"] == "cancelled"
+    wait_until(lambda: not list_result_files(store))
+    assert fetch_result(node, save_result(node)) == [[1]]

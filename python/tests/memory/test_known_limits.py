@@ -1,0 +1,66 @@
+"""Open bugs of execution. Each test is expected to fail."""
+
+import os
+import signal
+
+import numpy as np
+import psycopg
+import pytest
+
+from support.local_nodes import LocalNodes, run_query, submit_query
+from support.nodes import get_metric, wait_until
+
+
+@pytest.fixture
+def cluster(binary_directory, tmp_path):
+    with LocalNodes(binary_directory, tmp_path) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize(
+    "key_type",
+    [
+        "bigint",
+        pytest.param(
+            "float8", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="PROM-14")
+        ),
+    ],
+)
+def test_hot_float_key_is_divided(cluster, key_type):
+    ids = np.random.default_rng(1).integers(0, 1 << 60, 1_000_000)
+    cluster.write_table("db.t", {"id": ids, "key": ids % 2}, file_count=4)
+    numbers = f"SELECT row_number() OVER (PARTITION BY key::{key_type} ORDER BY id) n FROM db.t"
+
+    plan = run_query(cluster.start_node(), f"EXPLAIN SELECT max(n) FROM ({numbers})")
+
+    assert "shuffled by cells" in str(plan)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CRASH-5: it is tried on two nodes")
+def test_query_that_has_crashed_a_node_runs_on_no_other(binary_directory, tmp_path):
+    # The window holds the strings of all its running frames, 20 GB.
+    sql = """SELECT max(length(a)), max(n) FROM (SELECT string_agg(repeat('x', 100), '') OVER w a,
+        ntile(2) OVER w n FROM generate_series(1, 20000) t (g) WINDOW w AS (ORDER BY g)) t"""
+    with LocalNodes(binary_directory, tmp_path, memory_limit="512MiB") as cluster:
+        nodes = [cluster.start_node(prefix=["prlimit", "--data=4000000000"]) for _ in range(2)]
+        cluster.wait_for_members()
+        query_id = submit_query(nodes[0], sql)
+        wait_until(lambda: any(tmp_path.glob("ledger/progress/*/endangered-*")))
+        # The test ends the node that is short of memory, as a container's limit would.
+        marker = next(tmp_path.glob("ledger/progress/*/endangered-*"))
+        crashed, survivor = sorted(nodes, key=lambda node: node["id"] not in marker.name)
+        os.kill(crashed["pid"], signal.SIGKILL)
+
+        with pytest.raises(psycopg.errors.OutOfMemory):
+            run_query(survivor, f"SELECT * FROM query_result('{query_id}')")
+
+        assert not get_metric(survivor, "shoal_memory_stopped_queries_total")
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.OutOfMemory, reason="PROM-10")
+def test_percentile_of_a_group_larger_than_memory_spills(cluster):
+    cluster.config_path.write_text('classes.analyst.limits.memory = "16MiB"')
+    cluster.write_table("db.t", {"id": np.arange(100_000)})
+    median = "percentile_disc(0.5) WITHIN GROUP (ORDER BY lpad(id::text, 400))"
+
+    assert run_query(cluster.start_node(), f"SELECT ({median})::int FROM db.t") == [(49_999,)]

@@ -1,0 +1,58 @@
+"""Open bugs of the dialect and of operators. Each test is expected to fail."""
+
+import numpy as np
+import pytest
+from psycopg.errors import OutOfMemory, QueryCanceled
+
+from support.local_nodes import LocalNodes, connect_postgres, run_query
+
+ROW_COUNT = 300_000
+
+
+@pytest.fixture
+def nodes(binary_directory, tmp_path):
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        nodes.write_table("db.t", {"n": np.arange(ROW_COUNT)})
+        yield nodes
+
+
+@pytest.mark.xfail(
+    strict=True, raises=(QueryCanceled, OutOfMemory), reason="CRASH-11: each pair of rows is tested"
+)
+@pytest.mark.parametrize(
+    ("tables", "expected"),
+    [
+        (f"db.t a JOIN db.t b ON a.n > b.n + {ROW_COUNT - 2}", 1),
+    ],
+)
+def test_join_without_a_hash_key_is_not_quadratic(nodes, tables, expected):
+    with connect_postgres(nodes.start_node()) as connection:
+        connection.execute("SET statement_timeout = '2s'")
+        assert connection.execute(f"SELECT count(*) FROM {tables}").fetchall() == [(expected,)]
+
+
+@pytest.mark.xfail(strict=True, raises=OutOfMemory, reason="PROM-10: the operator does not spill")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT length(string_agg(text, '')) > 0 FROM texts",
+        "SELECT count(*) > 0 FROM db.t WHERE n::text NOT IN (SELECT text FROM texts)",
+        """SELECT count(*) > 0 FROM db.t
+            WHERE n::text NOT IN (SELECT text FROM texts WHERE text IS NOT NULL)""",
+        "SELECT cardinality(histogram(text)) > 0 FROM texts",
+    ],
+)
+def test_operator_spills_beyond_the_memory_of_its_query(nodes, sql):
+    nodes.config_path.write_text('classes.analyst.limits.memory = "16MiB"')
+    texts = "WITH texts AS (SELECT lpad(n::text, 200) AS text FROM db.t)"
+
+    assert run_query(nodes.start_node(), f"{texts} {sql}") == [(True,)]
+
+
+@pytest.mark.xfail(strict=True, raises=OutOfMemory, reason="PROM-10: the merge needs more memory")
+def test_percentiles_of_many_large_groups_spill(nodes):
+    nodes.config_path.write_text('classes.analyst.limits.memory = "16MiB"')
+    # Each group has 4.8 MB of values, and one alone fits.
+    groups = "SELECT median(n) a, median(n + i) b FROM db.t, range(30) r (i) GROUP BY n % 30"
+
+    assert run_query(nodes.start_node(), f"SELECT count(a + b) FROM ({groups})") == [(30,)]

@@ -1,0 +1,47 @@
+"""Queries on a table whose requests stall, beside a query on another table of its bucket."""
+
+import secrets
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from support.http_mocks import run_s3_proxy
+from support.local_nodes import LocalNodes, run_query
+from support.nodes import wait_until
+from tables.test_table_resources import start_node_with_catalog
+
+QUERY_COUNT = 200
+SHARED_PERMIT_COUNT = 256
+# A stalled read holds its permit for at least 20 s.
+HEALTHY_QUERY_TIMEOUT_SECONDS = 10
+
+
+def test_stalled_table_does_not_block_another_table(binary_directory, stand_in, tmp_path):
+    bucket, filesystem = f"lake-{secrets.token_hex(4)}", stand_in.create_filesystem()
+    stand_in.create_bucket(bucket)
+    for name in ("archive", "events"):
+        path = f"{bucket}/db/{name}/0.parquet"
+        pq.write_table(pa.table({"id": [1]}), path, filesystem=filesystem)
+    stalled_paths, may_continue = [], threading.Event()
+
+    def stall_request(request) -> None:
+        if "archive" in request.path:
+            stalled_paths.append(request.path)
+            may_continue.wait()
+
+    with (
+        run_s3_proxy(stand_in, stall_request) as proxy,
+        LocalNodes(binary_directory, tmp_path, memory_limit="1GiB") as nodes,
+        ThreadPoolExecutor(QUERY_COUNT + 1) as executor,
+    ):
+        node = start_node_with_catalog(nodes, f"s3://{bucket}", proxy)
+        try:
+            for _ in range(QUERY_COUNT):
+                executor.submit(run_query, node, "SELECT id FROM db.archive")
+            wait_until(lambda: len(stalled_paths) >= SHARED_PERMIT_COUNT)
+            healthy_query = executor.submit(run_query, node, "SELECT id FROM db.events")
+            assert healthy_query.result(HEALTHY_QUERY_TIMEOUT_SECONDS) == [(1,)]
+        finally:
+            may_continue.set()
