@@ -5,6 +5,7 @@
 //! the cluster: tables come from a [`TableResolver`].
 
 mod alternatives;
+mod bind;
 mod binder;
 mod context;
 #[allow(dead_code)]

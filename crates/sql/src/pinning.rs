@@ -15,24 +15,29 @@ use shoal_core::{Error, ErrorKind, Result, TableVersion};
 use crate::binder::Binder;
 use crate::provider::QueryContext;
 use crate::tables::{TableSources, VersionClause, resolve_tables};
+use crate::types::Typer;
 use crate::view_evolution::{SchemaMapping, map_schemas};
 use crate::views::{PinnedView, ViewQuery, attach_view_name, check_view_limits};
 use crate::{Query, Relation, Session, TableName, TableResolver, View, convert_error};
+
+pub(crate) type TyperFactory<'a> = dyn Fn() -> DataFusionResult<Typer> + Sync + 'a;
 
 pub(crate) async fn pin_tables(
     state: &SessionState,
     session: &Session,
     query: &Query,
     binder: Arc<Binder>,
+    create_typer: &TyperFactory<'_>,
     resolver: &dyn TableResolver,
 ) -> Result<TableSources> {
-    let pinner = Pinner { state, session, resolver, view_count: AtomicUsize::new(0) };
+    let pinner = Pinner { state, session, create_typer, resolver, view_count: AtomicUsize::new(0) };
     pinner.pin_query(query, Scope { binder, namespace: None, catalog_name: None, depth: 0 }).await
 }
 
 struct Pinner<'a> {
     state: &'a SessionState,
     session: &'a Session,
+    create_typer: &'a TyperFactory<'a>,
     resolver: &'a dyn TableResolver,
     view_count: AtomicUsize,
 }
@@ -64,6 +69,7 @@ impl Pinner<'_> {
             mentions.push((mention, version.map_err(convert_error)?));
         }
         let (mut sources, mut views) = (TableSources::default(), Vec::new());
+        sources.catalog_name.clone_from(&scope.catalog_name);
         for (reference, name, relation) in resolve_tables(
             mentions,
             scope.namespace.as_ref(),
@@ -161,6 +167,10 @@ impl Pinner<'_> {
     ) -> DataFusionResult<TableVersion> {
         let (VersionClause::Snapshot(expr) | VersionClause::Timestamp(expr)) = clause;
         let no_tables = TableSources::default();
+        if crate::bind::is_enabled() {
+            return crate::bind::Binder::new((self.create_typer)()?, &no_tables)
+                .bind_version(clause);
+        }
         let context = QueryContext::new(self.state, &no_tables, binder);
         let planner = SqlToRel::new(&context);
         let expr =

@@ -13,6 +13,7 @@ use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
 
+use crate::bind::{self, OutputColumn};
 use crate::binder::{Binder, adapt_inexact_results, raise_deferred_errors};
 use crate::context::get_shared_state;
 use crate::dimensions::check_dimensions;
@@ -24,6 +25,7 @@ use crate::pinning::pin_tables;
 use crate::provider::QueryContext;
 use crate::syntax::{get_field_name, materialize_view_readers, reorder_clauses};
 use crate::tables::TableSources;
+use crate::types::Typer;
 use crate::{Query, Session, TableResolver, convert_error};
 use shoal_functions::deadline::run_with_timeout;
 
@@ -80,8 +82,15 @@ impl SqlPlanner {
         let mut types = declared_types.to_vec();
         types.resize(query.get_parameter_count().max(types.len()), None);
         let mut binder = Binder::for_types(session, &types).map_err(convert_error)?;
-        let pinning = pin_tables(self.state, session, query, binder.clone(), tables);
+        let declared_types = types.clone();
+        let create_typer = || Typer::for_types(session, &declared_types);
+        let pinning = pin_tables(self.state, session, query, binder.clone(), &create_typer, tables);
         run_with_limits(session, query, pinning, |sources| async move {
+            if bind::is_enabled() {
+                return self
+                    .describe_pinned(session, query, &types, &sources)
+                    .map_err(convert_error);
+            }
             if types.contains(&None) && query.has_repeated_parameter() {
                 let mut tree = query.0.tree.clone();
                 reorder_clauses(&mut tree);
@@ -143,14 +152,32 @@ impl SqlPlanner {
             let message = format!("the query has {expected} parameters but {actual} were supplied");
             return Err(Error::new(ErrorKind::InvalidParameter, message));
         }
+        // A time travel clause and the query's other expressions get one value of `now()`.
+        let mut session = session.clone();
+        session.set_start_times(Some(session.get_start_times()));
+        let session = &session;
         let binder = Binder::for_values(session, parameters).map_err(convert_error)?;
-        let pinning = pin_tables(self.state, session, query, binder.clone(), tables);
+        let create_typer = || Typer::for_values(session, parameters);
+        let pinning = pin_tables(self.state, session, query, binder.clone(), &create_typer, tables);
         run_with_limits(session, query, pinning, |sources| async move {
-            let plan = self.create_logical_plan(query, &sources, &binder).map_err(convert_error)?;
+            let (plan, columns, has_deferred_error) = if bind::is_enabled() {
+                let mut binder =
+                    bind::Binder::new(create_typer().map_err(convert_error)?, &sources);
+                let bound = binder.bind_statement(&query.0.tree).map_err(convert_error)?;
+                (bound.plan, Some(bound.columns), binder.typer.has_deferred_error())
+            } else {
+                let plan =
+                    self.create_logical_plan(query, &sources, &binder).map_err(convert_error)?;
+                (plan, None, binder.has_deferred_error())
+            };
             let plan = unnest_subqueries(plan).map_err(convert_error)?;
             let mut state = self.state.clone();
             state.mark_start_execution();
-            if binder.has_deferred_error() {
+            if has_deferred_error {
+                let raise_deferred_errors = match bind::is_enabled() {
+                    true => crate::types::raise_deferred_errors,
+                    false => raise_deferred_errors,
+                };
                 let optimized = state.optimize(&plan).map_err(convert_error)?;
                 optimized
                     .apply_with_subqueries(|node| node.apply_expressions(raise_deferred_errors))
@@ -160,9 +187,40 @@ impl SqlPlanner {
             tables.check_plan(&plan)?;
             let plan = state.query_planner().create_physical_plan(&plan, &state).await;
             let plan = unwrap_plan(&plan.map_err(convert_error)?);
-            Ok(PlannedQuery { schema: rename_columns(query, &plan.schema()), plan })
+            let schema = match columns {
+                Some(columns) => name_result_columns(&plan.schema(), &columns),
+                None => rename_columns(query, &plan.schema()),
+            };
+            Ok(PlannedQuery { schema, plan })
         })
         .await
+    }
+
+    /// The first use of a parameter decides its type, which may change that of an earlier select
+    /// item. So if any of `types` is unknown, a second pass finds the result's columns.
+    fn describe_pinned(
+        &self,
+        session: &Session,
+        query: &Query,
+        types: &[Option<DataType>],
+        sources: &TableSources,
+    ) -> DataFusionResult<Description> {
+        let mut binder = bind::Binder::new(Typer::for_types(session, types)?, sources);
+        let bound = binder.bind_statement(&query.0.tree)?;
+        let parameter_types = binder.typer.infer_parameter_types();
+        let schema = if types.contains(&None) {
+            let types = parameter_types.iter().cloned().map(Some).collect_vec();
+            self.describe_pinned(session, query, &types, sources)?.schema
+        } else {
+            let (plan, options) = (unnest_subqueries(bound.plan)?, self.state.config_options());
+            let plan = self.state.analyzer().execute_and_check(plan, options, |_, _| {})?;
+            name_result_columns(plan.schema().as_arrow(), &bound.columns)
+        };
+        Ok(Description {
+            parameter_types,
+            schema,
+            ambiguity_error: binder.typer.get_ambiguity_error(),
+        })
     }
 
     fn create_logical_plan(
@@ -195,6 +253,12 @@ async fn run_with_limits<T, F: Future<Output = Result<T>>>(
             .await
     };
     run_with_timeout(session.get_statement_timeout(), planning).await
+}
+
+fn name_result_columns(schema: &Schema, columns: &[OutputColumn]) -> SchemaRef {
+    let fields = schema.fields().iter().zip(columns);
+    let fields = fields.map(|(field, column)| field.as_ref().clone().with_name(&column.name));
+    Arc::new(Schema::new(fields.collect_vec()))
 }
 
 fn rename_columns(query: &Query, schema: &Schema) -> SchemaRef {

@@ -114,6 +114,8 @@ pub(crate) struct TableSources {
     pub(crate) table_names: HashMap<TableReference, TableName>,
     /// The namespace of each table or view that is named without one.
     pub(crate) namespaces: HashMap<String, String>,
+    /// A view's name for the catalog, besides the session's database.
+    pub(crate) catalog_name: Option<String>,
 }
 
 impl TableSources {

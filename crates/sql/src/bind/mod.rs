@@ -43,7 +43,7 @@ use self::scope::{Clause, Scope};
 use crate::dialects::Dialect;
 use crate::optimize::project_volatile_calls;
 use crate::tables::TableSources;
-use crate::types::Typer;
+use crate::types::{Bound, Typer};
 
 /// Returns whether this binder replaces `SqlToRel`.
 pub(crate) fn is_enabled() -> bool {
@@ -60,13 +60,23 @@ pub(crate) struct Binder<'a> {
     ctes: Ctes,
     namespace: Namespace,
     volatile_call_count: u64,
+    /// The arguments of the function whose SQL definition is being bound.
+    template_arguments: Option<Vec<Bound>>,
 }
 
 impl<'a> Binder<'a> {
     pub(crate) fn new(typer: Typer, sources: &'a TableSources) -> Self {
         let namespace = Namespace::default();
         let scopes = vec![Scope::new(Clause::Constant, namespace.create_namer())];
-        Self { typer, sources, scopes, ctes: Ctes::default(), namespace, volatile_call_count: 0 }
+        Self {
+            typer,
+            sources,
+            scopes,
+            ctes: Ctes::default(),
+            namespace,
+            volatile_call_count: 0,
+            template_arguments: None,
+        }
     }
 
     /// Binds the outermost query. Its plan has exactly the result's columns.
@@ -79,6 +89,7 @@ impl<'a> Binder<'a> {
     }
 
     /// Binds `query`, which is in another text and so sees no enclosing query.
+    #[allow(dead_code)]
     pub(crate) fn bind_isolated(
         &mut self,
         sources: &'a TableSources,

@@ -75,7 +75,7 @@ pub(super) fn list_unmerged_tables(select: &mut Select) -> Vec<String> {
     if select.from.iter().any(has_merging_join) { Vec::new() } else { list_own_tables(select) }
 }
 
-pub(super) fn is_distinct_marker(item: &Expr) -> bool {
+pub(crate) fn is_distinct_marker(item: &Expr) -> bool {
     *item == Expr::value(Value::SingleQuotedByteStringLiteral(DISTINCT_MARKER.to_owned()))
 }
 

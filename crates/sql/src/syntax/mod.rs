@@ -31,6 +31,7 @@ mod listings;
 mod long_chains;
 mod long_lists;
 mod macros;
+mod mentions;
 mod merged_scopes;
 mod name_counts;
 mod normalize;
@@ -77,16 +78,18 @@ pub use self::column_names::{get_field_name, get_item_name};
 pub use self::commands::quote_identifier;
 pub(crate) use self::ctes::{is_cte_name, materialize_view_readers};
 pub(crate) use self::foreign::ForeignDialect;
+pub(crate) use self::grouping::is_distinct_marker;
 pub(crate) use self::joins::{is_natural_join, take_using_alias};
 pub(crate) use self::lateral_scopes::is_lateral_scope;
 pub use self::limits::{MAX_NESTING_DEPTH, MAX_SQL_BYTES};
+pub(crate) use self::mentions::{collect_mentions, parse_table_mention};
 pub(crate) use self::normalize::normalize_tree;
 pub(crate) use self::relations::get_alias;
 pub(crate) use self::rows::{ROW_OPERATORS, expand_field_comparisons};
 pub(crate) use self::scalars::mark_json_expressions;
+pub(crate) use self::tokens::split_using_list;
 pub(crate) use self::untyped::reorder_clauses;
 pub(crate) use self::views::parse_view_query;
-#[allow(unused_imports)]
 pub(crate) use self::{
     long_lists::get_packed_list, macros::parse_definition, normalize::COLLATIONS,
     windows::get_exclusion,
@@ -206,7 +209,9 @@ fn normalize_query(
         catalog_queries::adapt_fixed_text(&mut tree)?;
     }
     let (mut tables, mut column_names) = (Vec::new(), HashMap::new());
-    if !is_catalog_query {
+    if !is_catalog_query && crate::bind::is_enabled() {
+        tables = collect_mentions(&tree)?;
+    } else if !is_catalog_query {
         check_calls(&tree)?;
         field_names::parenthesize_struct_columns(&mut tree, dialect);
         let mut volatile_call_count = 0;
@@ -265,6 +270,9 @@ fn normalize_query(
         lateral_scopes::isolate_lateral_scopes(&mut tree);
     }
     for clause in tables.iter_mut().filter_map(|table| table.version.as_mut()) {
+        if crate::bind::is_enabled() {
+            break;
+        }
         let (VersionClause::Snapshot(expr) | VersionClause::Timestamp(expr)) = clause;
         time_travel::keep_stated_zones(expr);
         normalize::normalize_tree(expr)?;

@@ -1,5 +1,6 @@
 //! Tokens that the parser would take for something else.
 
+use datafusion::sql::sqlparser::ast::ObjectName;
 use datafusion::sql::sqlparser::keywords::{Keyword, RESERVED_FOR_TABLE_ALIAS};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Word};
 use itertools::Itertools;
@@ -9,7 +10,7 @@ use super::grouping::DISTINCT_MARKER;
 use super::joins::USING_ALIAS_MARKER;
 use super::keywords::{ends_from_item, is_plain_name, is_table_query};
 use super::normalize::COLLATIONS;
-use super::{DIALECT, convert_parser_error, create_unsupported_error};
+use super::{DIALECT, convert_parser_error, create_unsupported_error, fold_object_name};
 
 /// The names that `pg_type` has for the types of values.
 const TYPE_NAMES: [&str; 18] = [
@@ -191,6 +192,13 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
         }
     }
     Ok(rewritten)
+}
+
+/// Returns the columns and the alias of `USING (<columns>) [AS <alias>]`.
+pub(crate) fn split_using_list(list: &[ObjectName]) -> (Vec<String>, Option<String>) {
+    let mut names = list.iter().map(fold_object_name).collect_vec();
+    let alias = names.pop_if(|name| matches!(&name[..], [it, _] if it == USING_ALIAS_MARKER));
+    (names.iter().map(|name| name.join(".")).collect(), alias.and_then(|mut it| it.pop()))
 }
 
 /// Returns the index of `FETCH` if `tokens` end with `FETCH FIRST (<count>) ROWS`.

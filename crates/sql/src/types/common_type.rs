@@ -116,7 +116,7 @@ impl Typer {
     }
 
     /// Gives `value` the type `other` if it is untyped.
-    pub(super) fn convert_like(&self, value: Bound, other: &SqlType) -> Result<Bound> {
+    pub(crate) fn convert_like(&self, value: Bound, other: &SqlType) -> Result<Bound> {
         match self.keep_literal_scale(&value, other)? {
             Some(number) => Ok(number),
             None if value.is_unknown() && other.kind != Kind::Unknown => {
