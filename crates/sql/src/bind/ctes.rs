@@ -99,12 +99,13 @@ impl Binder<'_> {
             CteSource::Incomplete => false,
             CteSource::WorkTable(table) => any_operator(&body.plan, |it| *it == table.plan),
         });
-        Ok(Definition {
-            id: MaterializedCteId::next(),
-            body: body.add_qualifier(qualifier)?,
-            materialization: cte.materialized,
-            reads_work_table,
-        })
+        let body = body.add_qualifier(qualifier)?;
+        // Only the repetitions of a subquery have equal qualifiers, and those must stay equal.
+        let id = match self.cte_ids.iter().find(|(plan, _)| *plan == body.plan) {
+            Some((_, id)) => *id,
+            None => self.cte_ids.push_mut((body.plan.clone(), MaterializedCteId::next())).1,
+        };
+        Ok(Definition { id, body, materialization: cte.materialized, reads_work_table })
     }
 
     /// Returns `None` unless `name` is that of a visible `WITH` query.

@@ -17,10 +17,11 @@ use super::columns::ColumnNamer;
 use super::grouping_sets::{GroupBy, KeySet};
 use super::keys::{Targets, remove_spellings, rewrite_subquery};
 use super::scope::any_reference;
+use super::windows::list_window_keys;
 use super::{Binder, BoundQuery, OutputColumn, create_invalid_error};
 use crate::dialects::Dialect;
 use crate::optimize::plans::{add_filter, create_projection, list_columns, name_expression};
-use crate::types::keys::{get_equality_key, select_group_value};
+use crate::types::keys::{get_equality_key, get_sorted_value, select_group_value};
 use crate::types::{Bound, Kind};
 
 /// Replaces the keys in an expression above the aggregation.
@@ -52,7 +53,7 @@ impl Binder<'_> {
         let scope = self.get_scope_mut();
         let aggregates = scope.aggregates.drain(..).map(|it| name_expression(it.expr, it.column));
         let mut builder = AggregateBuilder::new(&mut scope.namer, aggregates.collect(), sets);
-        let values: Vec<_> = keys.iter().map(|key| builder.add_key(key)).try_collect()?;
+        let values: Vec<_> = keys.iter().map(|key| builder.add_key(&key.value)).try_collect()?;
         for (column, key_indexes) in grouping_calls {
             builder.add_grouping_call(column, &key_indexes);
         }
@@ -64,13 +65,16 @@ impl Binder<'_> {
         let scope = self.get_scope();
         let mut substitution =
             KeySubstitution { keys: Vec::new(), outer_keys: Vec::new(), input_columns };
+        let mut constant_keys = Vec::new();
         for index in key_order {
             let (key, value) = (&keys[index].value.expr, &values[index]);
-            // In PostgreSQL, a constant that equals a key keeps its value in a total row.
+            // In PostgreSQL, a constant that equals a key keeps its value in a total row, unless it is
+            // a window's key.
             if any_reference(key, |column| scope.has_column(column)) {
                 let outer_value = scope.convert_to_outer(value.clone())?;
                 substitution.outer_keys.push((outer_forms[index].clone(), outer_value));
             } else if self.typer.dialect == Dialect::Postgres && !key.is_volatile() {
+                constant_keys.push((key, value));
                 continue;
             }
             substitution.keys.push((key.clone(), value.clone()));
@@ -86,6 +90,11 @@ impl Binder<'_> {
         for expr in calls.iter_mut().flatten().map(|call| &mut call.expr).chain(conditions) {
             self.substitute_keys(expr, &substitution)?;
         }
+        for key in list_window_keys(&mut calls[0]).map(get_sorted_value) {
+            if let Some((_, value)) = constant_keys.iter().find(|it| it.0 == key) {
+                key.clone_from(value);
+            }
+        }
         let scope = self.get_scope_mut();
         [scope.windows, scope.set_returning_calls] = calls;
         Ok(plan)
@@ -99,9 +108,7 @@ impl Binder<'_> {
     ) -> Result<Vec<(Column, Vec<usize>)>> {
         let calls = mem::take(&mut self.get_scope_mut().grouping_calls);
         let find_key = |mut argument: Bound| {
-            if argument.is_unknown() {
-                argument = self.typer.resolve_unknown(argument)?;
-            }
+            self.resolve_unknown_key(&mut argument)?;
             let exprs = key_order.iter().map(|index| &keys[*index].value.expr);
             let position = self.find_equal_key(&argument.expr, exprs)?;
             position.map(|position| key_order[position]).ok_or_else(|| {
@@ -156,7 +163,7 @@ impl Binder<'_> {
         let sets = vec![(0..columns.len()).collect()];
         let mut builder = AggregateBuilder::new(&mut namer, Vec::new(), sets);
         for column in &mut columns {
-            column.value.expr = builder.add_key(column)?;
+            column.value.expr = builder.add_key(&column.value)?;
         }
         if builder.aggregates.is_empty() {
             return Ok(BoundQuery {
@@ -184,11 +191,11 @@ impl<'a> AggregateBuilder<'a> {
     }
 
     /// Returns the value of `key` above the aggregation.
-    fn add_key(&mut self, key: &OutputColumn) -> Result<Expr> {
-        let value = key.value.clone().map_expr(remove_spellings);
+    fn add_key(&mut self, key: &Bound) -> Result<Expr> {
+        let value = key.clone().map_expr(remove_spellings);
         // Equal values can differ, as `1 day` and `24 hours` do. The result is one of the group's.
         if let Some(equality_key) = get_equality_key(&value)? {
-            let column = self.add_key_expr(&key.name, equality_key);
+            let column = self.add_key_expr(equality_key);
             let result = select_group_value(&value)?.transform_up(|node| match node {
                 Expr::AggregateFunction(_) => {
                     Ok(Transformed::yes(self.add_aggregate("value", node)))
@@ -200,7 +207,7 @@ impl<'a> AggregateBuilder<'a> {
                 _ => when(column.is_not_null(), result.data).end(),
             };
         }
-        let column = self.add_key_expr(&key.name, value.expr.clone());
+        let column = self.add_key_expr(value.expr.clone());
         if value.get_kind() != Kind::Float {
             return Ok(column);
         }
@@ -210,12 +217,12 @@ impl<'a> AggregateBuilder<'a> {
         floats::SIGN_ZERO.call([column, is_negative], &value.sql_type.data_type)
     }
 
-    fn add_key_expr(&mut self, name: &str, expr: Expr) -> Expr {
+    fn add_key_expr(&mut self, expr: Expr) -> Expr {
         if expr.try_as_col().is_some() && !self.keys.contains(&expr) {
             self.keys.push(expr.clone());
             return expr;
         }
-        let column = self.namer.create_column(name);
+        let column = self.namer.create_column("key");
         let named = name_expression(expr, column.clone());
         if self.sets.len() > 1 {
             self.projected_keys.push(named);
@@ -245,7 +252,7 @@ impl<'a> AggregateBuilder<'a> {
         let mut condition = None;
         if self.keys.is_empty() && self.sets.len() > 1 {
             // DataFusion needs a key, so a set with one is added and its rows are removed.
-            condition = Some(self.add_key_expr("key", lit(0)).is_null());
+            condition = Some(self.add_key_expr(lit(0)).is_null());
             self.sets.push(vec![0]);
         } else if self.keys.is_empty() && self.aggregates.is_empty() {
             // DataFusion forms the single group only for an aggregate.

@@ -73,9 +73,7 @@ impl Binder<'_> {
         for (index, column) in targets.columns[..targets.output_count].iter_mut().enumerate() {
             let contains = |kind| self.get_scope().contains_call(&column.value.expr, kind);
             if !contains(CallKind::Aggregate) && !contains(CallKind::Window) {
-                if column.value.is_unknown() {
-                    column.value = self.typer.resolve_unknown(column.value.clone())?;
-                }
+                self.resolve_unknown_key(&mut column.value)?;
                 target_indexes.push(index);
             }
         }

@@ -14,7 +14,8 @@ use super::scope::Clause;
 use super::{Binder, OutputColumn, create_invalid_error};
 use crate::optimize::plans::get_subquery_mut;
 use crate::syntax::{fold_identifier, fold_object_name};
-use crate::types::Bound;
+use crate::types::keys::get_sorted_value;
+use crate::types::{Bound, Kind, TEXT};
 
 /// The select items, followed by the keys that equal none of them. A key is an index into this list,
 /// so two equal select items can be different keys.
@@ -62,11 +63,19 @@ impl Binder<'_> {
             Some(index) => index,
             None => self.add_target(key, targets)?,
         };
-        let value = &mut targets.columns[index].value;
-        if value.is_unknown() {
-            *value = self.typer.resolve_unknown(value.clone())?;
-        }
+        self.resolve_unknown_key(&mut targets.columns[index].value)?;
         Ok(index)
+    }
+
+    /// An untyped key is the same as its cast to `text`.
+    pub(super) fn resolve_unknown_key(&self, key: &mut Bound) -> Result<()> {
+        if key.is_unknown() {
+            *key = self.typer.resolve_unknown(key.clone())?;
+            if key.get_kind() == Kind::Text {
+                *key = key.clone().cast_to(&TEXT);
+            }
+        }
+        Ok(())
     }
 
     fn add_target(&mut self, key: &ast::Expr, targets: &mut Targets) -> Result<usize> {
@@ -123,7 +132,7 @@ impl Binder<'_> {
         values: impl IntoIterator<Item = &'e Expr>,
     ) -> Result<()> {
         let mut candidates = Vec::from_iter(values);
-        for key in keys.into_iter().filter(|key| key.is_volatile()) {
+        for key in keys.into_iter().filter(|key| key.is_volatile()).map(get_sorted_value) {
             match self.find_equal_key(key, candidates.iter().copied())? {
                 Some(index) => key.clone_from(candidates[index]),
                 None => candidates.push(key),

@@ -29,6 +29,7 @@ mod windows;
 use std::mem;
 
 use datafusion::common::{DataFusionError, Result};
+use datafusion::logical_expr::{LogicalPlan, MaterializedCteId};
 use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind};
@@ -58,6 +59,8 @@ pub(crate) struct Binder<'a> {
     /// From the outermost query to the innermost. It is never empty.
     scopes: Vec<Scope>,
     ctes: Ctes,
+    /// Each `WITH` query so far.
+    cte_ids: Vec<(LogicalPlan, MaterializedCteId)>,
     namespace: Namespace,
     volatile_call_count: u64,
     /// The arguments of the function whose SQL definition is being bound.
@@ -73,6 +76,7 @@ impl<'a> Binder<'a> {
             sources,
             scopes,
             ctes: Ctes::default(),
+            cte_ids: Vec::new(),
             namespace,
             volatile_call_count: 0,
             template_arguments: None,

@@ -159,7 +159,7 @@ impl Binder<'_> {
         if ordering.keys.iter().all(is_determined) {
             return Ok(());
         }
-        let message = "for SELECT DISTINCT, ORDER BY expressions must appear in the select list";
+        let message = "for SELECT DISTINCT, ORDER BY expressions must appear in select list";
         Err(create_invalid_error(message))
     }
 

@@ -7,6 +7,7 @@ use datafusion::sql::sqlparser::ast::{Ident, ObjectName};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 use shoal_functions::error::wrap_error;
+use shoal_functions::field_names::make_names_unique;
 
 use super::scope::{Clause, FromItem};
 use super::{Binder, OutputColumn, create_invalid_error};
@@ -205,13 +206,13 @@ impl Binder<'_> {
     /// Binds `<name>.*` as one value.
     pub(crate) fn bind_whole_row(&mut self, name: &ObjectName) -> Result<Bound> {
         let (level, item) = self.resolve_item(name)?;
-        let mut item = item.clone();
-        item.row.take_if(|row| !matches!(row.get_kind(), Kind::Row | Kind::Struct));
-        self.create_whole_row(level, item)
+        self.create_whole_row(level, item.clone())
     }
 
     fn create_whole_row(&mut self, level: usize, item: FromItem) -> Result<Bound> {
-        let fields = item.columns.into_iter().map(|it| (it.name, it.value));
+        let mut names = item.columns.iter().map(|it| it.name.clone()).collect_vec();
+        make_names_unique(&mut names);
+        let fields = names.into_iter().zip(item.columns.into_iter().map(|it| it.value));
         let mut row = item.row.map_or_else(|| self.typer.create_row(fields.collect()), Ok)?;
         if item.is_padded && row.expr.try_as_col().is_none() {
             let scope = &mut self.scopes[level];

@@ -8,11 +8,12 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, TableReference};
 use datafusion::logical_expr::Expr;
 use datafusion::sql::sqlparser::ast;
+use shoal_functions::field_names::get_field_name;
 
 use super::Binder;
 use super::columns::ColumnNamer;
 use crate::optimize::plans::{any_expression, any_node, any_operator, get_subquery};
-use crate::types::Bound;
+use crate::types::{Bound, has_no_names};
 
 /// A column of a query or of a `FROM` item, under its SQL name.
 #[derive(Clone, Debug)]
@@ -27,6 +28,19 @@ pub(crate) struct OutputColumn {
 impl OutputColumn {
     pub(crate) fn new(name: impl Into<String>, value: Bound) -> Self {
         Self { name: name.into(), value, origin: None }
+    }
+
+    /// Returns a column for each field, or `None` unless `row` is a row or a struct.
+    pub(super) fn expand_row(row: &Bound) -> Option<Vec<Self>> {
+        let is_anonymous =
+            matches!(row.get_type(), DataType::Struct(fields) if has_no_names(fields));
+        let columns = row.list_fields()?.into_iter().zip(1..).map(|((name, value), position)| {
+            match is_anonymous {
+                true => Self::new(format!("f{position}"), value),
+                false => Self::new(get_field_name(&name), value),
+            }
+        });
+        Some(columns.collect())
     }
 }
 

@@ -16,7 +16,7 @@ use super::ordering::{Ordering, SortedQuery};
 use super::query::Consumer;
 use super::resolution::list_visible_columns;
 use super::scope::Clause;
-use super::{Binder, OutputColumn};
+use super::{Binder, OutputColumn, create_invalid_error};
 use crate::optimize::plans::add_filter;
 use crate::syntax::get_item_name;
 use crate::types::create_unsupported_error;
@@ -62,6 +62,16 @@ impl Binder<'_> {
         let is_plain = |options| options == &WildcardAdditionalOptions::default();
         for item in &select.projection {
             let columns = match item {
+                // The parser reads `name 'text'`, a literal of a type that it lacks, as an alias.
+                SelectItem::ExprWithAlias {
+                    expr: expr @ (ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_)),
+                    alias,
+                } if alias.quote_style == Some('\'') => {
+                    let message = format!(
+                        "{expr} {alias} is not supported: cast the string, or put an alias in double quotes"
+                    );
+                    return Err(wrap_error(ErrorKind::Unsupported, message));
+                }
                 SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
                     let name = get_item_name(item).unwrap_or_default();
                     vec![OutputColumn::new(name, self.bind_expr(expr)?)]
@@ -76,11 +86,23 @@ impl Binder<'_> {
                     SelectItemQualifiedWildcardKind::ObjectName(name),
                     options,
                 ) if is_plain(options) => self.list_item_columns(name)?,
+                SelectItem::QualifiedWildcard(
+                    SelectItemQualifiedWildcardKind::Expr(row),
+                    options,
+                ) if is_plain(options) => self.list_row_columns(row)?,
                 _ => return Err(create_unsupported_error(format!("the select item {item}"))),
             };
             self.get_scope_mut().outputs.extend(columns);
         }
         Ok(self.get_scope().outputs.clone())
+    }
+
+    /// Returns the columns of `(<row>).*`.
+    fn list_row_columns(&mut self, row: &ast::Expr) -> Result<Vec<OutputColumn>> {
+        let row = self.bind_expr(row)?;
+        OutputColumn::expand_row(&row).ok_or_else(|| {
+            create_invalid_error(format!("type {} has no fields to expand", row.sql_type))
+        })
     }
 
     fn bind_filter_clause(

@@ -1,11 +1,15 @@
 //! Functions in `FROM`. Each can read the items before it.
 
+use std::borrow::Cow;
+
 use arrow::datatypes::DataType;
 use datafusion::catalog::TableFunctionArgs;
 use datafusion::common::{Result, ScalarValue, TableReference};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlanBuilder, Operator, cast, lit};
-use datafusion::sql::sqlparser::ast::{FunctionArg, FunctionArgExpr, TableAlias, TableFactor};
+use datafusion::sql::sqlparser::ast::{
+    self, FunctionArg, FunctionArgExpr, TableAlias, TableFactor,
+};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 use shoal_functions::calendar::NANOS_PER_MICRO;
@@ -78,12 +82,8 @@ impl Binder<'_> {
         let name_count = alias.map_or(0, |alias| alias.columns.len());
         let has_one_array = item.columns.len() == 1 + usize::from(has_ordinality);
         if name_count > item.columns.len() || name_count == 0 && has_one_array {
-            let expand = |column: OutputColumn| match column.value.list_fields() {
-                Some(fields) => {
-                    fields.into_iter().map(|it| OutputColumn::new(it.0, it.1)).collect()
-                }
-                None => vec![column],
-            };
+            let expand =
+                |it: OutputColumn| OutputColumn::expand_row(&it.value).unwrap_or_else(|| vec![it]);
             item.columns = item.columns.drain(..).flat_map(expand).collect();
         }
         alias.into_iter().try_for_each(|alias| rename_columns(&mut item.columns, alias))?;
@@ -98,8 +98,13 @@ impl Binder<'_> {
         has_ordinality: bool,
         item_name: &str,
     ) -> Result<BoundQuery> {
-        let arrays =
-            self.bind_table_function(if function == RANGE { SERIES } else { function }, arguments)?;
+        let mut arguments = Cow::Borrowed(arguments);
+        if function == RANGE && arguments.len() == 1 {
+            let start = ast::Expr::value(ast::Value::Number("0".to_owned(), false));
+            arguments.to_mut().insert(0, FunctionArg::Unnamed(FunctionArgExpr::Expr(start)));
+        }
+        let arrays = self
+            .bind_table_function(if function == RANGE { SERIES } else { function }, &arguments)?;
         let mut arrays = arrays.ok_or_else(|| {
             let message = format!("table function {function:?} does not exist");
             wrap_error(ErrorKind::UndefinedFunction, message)

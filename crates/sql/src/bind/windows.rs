@@ -12,6 +12,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::keys::Targets;
+use super::scope::PendingCall;
 use super::{Binder, create_invalid_error};
 use crate::optimize::plans::name_expression;
 use crate::syntax::{fold_identifier, get_exclusion};
@@ -66,13 +67,7 @@ impl Binder<'_> {
     ) -> Result<LogicalPlan> {
         let mut calls = mem::take(&mut self.get_scope_mut().windows);
         let input = self.expand_sets_in(input, calls.iter().map(|call| &call.expr))?;
-        let windows = calls.iter_mut().filter_map(|call| match &mut call.expr {
-            Expr::WindowFunction(call) => Some(&mut call.params),
-            _ => None,
-        });
-        let keys = windows.flat_map(|window| {
-            window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|it| &mut it.expr))
-        });
+        let keys = list_window_keys(&mut calls);
         self.share_volatile_keys(keys, targets.columns.iter().map(|it| &it.value.expr))?;
 
         let mut groups = Vec::<(_, Vec<Expr>)>::new();
@@ -94,4 +89,14 @@ impl Binder<'_> {
             Window::try_new(calls, Arc::new(input)).map(LogicalPlan::Window)
         })
     }
+}
+
+pub(super) fn list_window_keys(calls: &mut [PendingCall]) -> impl Iterator<Item = &mut Expr> {
+    let windows = calls.iter_mut().filter_map(|call| match &mut call.expr {
+        Expr::WindowFunction(call) => Some(&mut call.params),
+        _ => None,
+    });
+    windows.flat_map(|window| {
+        window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|it| &mut it.expr))
+    })
 }

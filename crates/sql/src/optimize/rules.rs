@@ -24,7 +24,7 @@ use datafusion::physical_optimizer::hash_join_buffering::HashJoinBuffering;
 use datafusion::physical_optimizer::join_selection::JoinSelection;
 use datafusion::physical_optimizer::limit_pushdown::LimitPushdown;
 use datafusion::physical_optimizer::limit_pushdown_past_window::LimitPushPastWindows;
-use datafusion::physical_optimizer::topk_aggregation::TopKAggregation;
+
 use datafusion::physical_optimizer::topk_repartition::TopKRepartition;
 use datafusion::physical_optimizer::window_topn::WindowTopN;
 use itertools::Itertools;
@@ -98,6 +98,7 @@ pub(crate) fn create_logical_rules() -> Vec<LogicalRule> {
 /// - `AggregateStatistics` answers an aggregate that has a `FILTER` from the statistics of another.
 /// - `OutputRequirements`, `OptimizeAggregateOrder`, `LimitedDistinctAggregation` and `PushdownSort`
 ///   act on the orderings that operators claim.
+/// - `TopKAggregation` finds its aggregate by name, also below a window function that reads all groups.
 /// - `FilterPushdown` inlines every projection, and no scan takes a condition at this stage.
 pub(crate) fn create_physical_rules() -> Vec<PhysicalRule> {
     let rules: Vec<PhysicalRule> = vec![
@@ -107,7 +108,6 @@ pub(crate) fn create_physical_rules() -> Vec<PhysicalRule> {
         Arc::new(PlaceSorts),
         Arc::new(CombinePartialFinalAggregate::new()),
         Arc::new(GuardedProjectionPushdown),
-        Arc::new(TopKAggregation::new()),
         Arc::new(LimitPushPastWindows::new()),
         Arc::new(HashJoinBuffering::new()),
         Arc::new(LimitPushdown::new()),

@@ -59,11 +59,6 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
             (Token::SingleQuotedString(_), Some(Token::SingleQuotedString(_))) => {
                 return Err(create_unsupported_error("continuing a string literal with another"));
             }
-            (Token::Period, Some(Token::Mul))
-                if rewritten.last().is_some_and(|it: &TokenWithSpan| it.token == Token::RParen) =>
-            {
-                return Err(create_unsupported_error("expanding a row with (value).*"));
-            }
             // The parser would skip the precision.
             (Token::RParen, Some(Token::SingleQuotedString(_)))
                 if get_previous_keyword(3) == Keyword::INTERVAL =>

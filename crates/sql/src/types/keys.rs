@@ -8,6 +8,7 @@ use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use datafusion::common::Result;
 use datafusion::functions_aggregate::expr_fn::min;
 use datafusion::logical_expr::{Expr, cast};
+use shoal_functions::decimals::TRIM_SCALE;
 use shoal_functions::json::binary;
 use shoal_functions::{floats, interval, nested};
 
@@ -27,6 +28,16 @@ pub(crate) fn get_equality_key(value: &Bound) -> Result<Option<Expr>> {
 /// Returns the expression by which `value` is sorted or partitioned.
 pub(crate) fn get_sort_key(value: &Bound) -> Result<Expr> {
     Ok(extract_sort_key(value.clone())?.expr)
+}
+
+/// Returns the value from which [`get_sort_key`] has derived `key`.
+pub(crate) fn get_sorted_value(key: &mut Expr) -> &mut Expr {
+    let kernels =
+        [floats::NORMALIZE, nested::SORT_KEY, interval::TO_MICROS, binary::GET_KEY, TRIM_SCALE];
+    match (kernels.iter().any(|kernel| kernel.is_called_by(key)), key) {
+        (true, Expr::ScalarFunction(call)) => &mut call.args[0],
+        (_, value) => value,
+    }
 }
 
 /// Returns an expression around one aggregate, whose result is `value` for one row of a group.
