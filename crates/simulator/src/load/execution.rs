@@ -10,6 +10,7 @@ use super::SlowKind;
 use super::machine::Attempt;
 use super::workload::{FileRange, StageModel};
 use super::world::{LoadWorld, NodeStep};
+use super::zones::CONNECTION_TIMEOUT;
 use crate::scenario::draw_log_millis;
 
 const TIME_SLICE: Duration = Duration::from_millis(5);
@@ -58,6 +59,9 @@ impl LoadWorld {
             compute_time: Duration::ZERO,
         };
         machine.attempts.insert(attempt_id, attempt);
+        if missed_bytes > 0 && !machine.can_reach_store() {
+            return;
+        }
         self.report.missed_bytes += missed_bytes;
         let delay = if missed_bytes > 0 { read_time } else { Duration::ZERO };
         self.schedule_step(node_id, self.get_now() + delay, NodeStep::Fetch(attempt_id));
@@ -76,12 +80,15 @@ impl LoadWorld {
         attempt.unfetched_bytes -= window_bytes;
         let inputs = attempt.assignment.inputs.iter();
         let mut locations: Vec<_> = inputs.flat_map(|input| input.outputs.clone()).collect();
-        let is_lost = |holder| !self.machines.contains_key(&holder);
+        let is_lost =
+            |holder| !self.machines.contains_key(&holder) || self.is_link_cut(node_id, holder);
         let lost: Vec<_> = locations.extract_if(.., |it| is_lost(it.holder)).collect();
         if !lost.is_empty() {
             self.get_machine(node_id).attempts.remove(&attempt_id);
-            let result = Err(AttemptError::InputsLost(lost));
-            return self.handle_event(node_id, Event::AttemptFinished(attempt_id, result));
+            let is_silent = lost.iter().all(|it| self.machines.contains_key(&it.holder));
+            let delay = if is_silent { CONNECTION_TIMEOUT } else { Duration::ZERO };
+            let event = Event::AttemptFinished(attempt_id, Err(AttemptError::InputsLost(lost)));
+            return self.schedule_step(node_id, self.get_now() + delay, NodeStep::Event(event));
         }
         let size_bytes = window_bytes / locations.len() as u64;
         let cpu_time = Duration::from_nanos(TRANSFER_CPU_NANOS_PER_BYTE * size_bytes);

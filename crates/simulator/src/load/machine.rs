@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use shoal_core::{Assignment, AttemptId, QueryId, WorkloadClass};
+use shoal_core::{Assignment, AttemptId, NodeId, QueryId, WorkloadClass};
 
 use super::workload::FileRange;
-use super::{LoadOptions, SlowKind};
+use super::{LoadOptions, SlowKind, ZoneFault};
 use crate::node::Node;
 use crate::timeline::Time;
 
@@ -18,6 +18,9 @@ const SLICES_PER_ANALYST_SLICE: u64 = 8;
 pub(super) struct Machine {
     pub(super) node: Node,
     pub(super) slow_kind: Option<SlowKind>,
+    pub(super) zone_fault: Option<ZoneFault>,
+    /// When each connection that has lost a message times out.
+    pub(super) connection_deadlines: BTreeMap<NodeId, Time>,
     pub(super) attempts: BTreeMap<AttemptId, Attempt>,
     /// The loaded attempts that wait for a thread.
     pub(super) runnable: BTreeSet<AttemptId>,
@@ -56,6 +59,8 @@ impl Machine {
             base_slowdown: if node.machine % 5 == 4 { options.speed_ratio } else { 1.0 },
             node,
             slow_kind: None,
+            zone_fault: None,
+            connection_deadlines: BTreeMap::new(),
             attempts: BTreeMap::new(),
             runnable: BTreeSet::new(),
             busy_thread_count: 0,
@@ -69,6 +74,19 @@ impl Machine {
             transferred_bytes: 0,
             cache: Cache { capacity_bytes, ..Cache::default() },
             slowdown: options.slowdown,
+        }
+    }
+
+    pub(super) fn can_reach_store(&self) -> bool {
+        !matches!(self.zone_fault, Some(ZoneFault::Silent | ZoneFault::Isolated))
+    }
+
+    /// Returns whether the load balancer sends clients to this node. It ignores slowness.
+    pub(super) fn has_clients(&self) -> bool {
+        match self.zone_fault {
+            Some(ZoneFault::Silent) => false,
+            Some(ZoneFault::Isolated) => self.node.scheduler.is_available(),
+            _ => true,
         }
     }
 

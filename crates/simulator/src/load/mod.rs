@@ -12,11 +12,13 @@ mod report;
 mod tests;
 mod workload;
 mod world;
+mod zones;
 
 use clap::{Parser, ValueEnum};
 use shoal_scheduler::Mechanism;
 
 pub use self::report::LoadReport;
+use self::zones::ZoneFault;
 
 /// Measures latency and goodput in a simulated cluster
 #[derive(Clone, Debug, Parser)]
@@ -27,6 +29,15 @@ pub struct LoadOptions {
     /// The number of nodes
     #[arg(long, default_value_t = 20)]
     pub nodes: usize,
+    /// The number of zones, to which the nodes are assigned in turn
+    #[arg(long, default_value_t = 1)]
+    pub zones: usize,
+    /// Starts the nodes without `--zone`, to measure what the labels gain
+    #[arg(long)]
+    pub hide_zones: bool,
+    /// The fault of the first zone. The queries that are sent to it are not measured
+    #[arg(long, value_enum, requires = "zones")]
+    pub zone_fault: Option<ZoneFault>,
     /// The compute threads of each node
     #[arg(long, default_value_t = 4)]
     pub threads: u32,
@@ -45,6 +56,9 @@ pub struct LoadOptions {
     /// Multiplies the compute time of the measured queries, and so their load
     #[arg(long, default_value_t = 1.0)]
     pub cost_factor: f64,
+    /// The share of all files that a compaction replaces when the measurement starts
+    #[arg(long, default_value_t = 0.0)]
+    pub compacted_share: f64,
     /// Adds a panel of this many CPU-seconds to `large-files`, as frequent as each other, beyond `--load`
     #[arg(long)]
     pub heavy_panel_seconds: Option<f64>,

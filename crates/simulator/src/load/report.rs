@@ -1,5 +1,6 @@
 //! What a run under load measured.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
@@ -16,6 +17,15 @@ pub struct LoadReport {
     pub(super) refused_heavy_count: usize,
     /// Of the admitted dashboard queries other than the heavy panel.
     pub(super) ordinary_latencies: Vec<Duration>,
+    /// The time from the start of the measurement to the last refusal of a dashboard query.
+    pub(super) last_refusal_after: Duration,
+    /// The refused and the offered dashboard queries of each template.
+    pub(super) template_counts: BTreeMap<u64, (u32, u32)>,
+    /// The bytes between nodes.
+    pub(super) peer_bytes: u64,
+    pub(super) cross_zone_bytes: u64,
+    /// The time from the start of the measurement until the last isolated node became unavailable.
+    pub(super) last_withdrawal_after: Duration,
     pub(super) failed_count: usize,
     /// The warm compute time of the queries that finished before the arrivals ended.
     pub(super) useful_time: Duration,
@@ -38,6 +48,19 @@ impl LoadReport {
         find_percentile(&self.ordinary_latencies, 99)
     }
 
+    pub(super) fn compute_cross_zone_share(&self) -> f64 {
+        self.cross_zone_bytes as f64 / self.peer_bytes as f64
+    }
+
+    /// Returns the highest share of one template's queries that was refused.
+    pub(super) fn compute_worst_refused_share(&self) -> f64 {
+        let shares = self
+            .template_counts
+            .values()
+            .map(|&(refused, offered)| f64::from(refused) / f64::from(offered.max(1)));
+        shares.fold(0.0, f64::max)
+    }
+
     pub(super) fn compute_goodput(&self) -> f64 {
         self.useful_time.div_duration_f64(self.provisioned_time)
     }
@@ -51,7 +74,8 @@ impl fmt::Display for LoadReport {
             formatter,
             "p50_ms={} p99_ms={} light_p99_ms={} analyst_p99_ms={} refused_percent={:.1} failed={} \
              goodput_percent={:.0} cpu_percent={:.1} missed_gigabytes={:.1} messages_per_query={} \
-             slow_verdicts={} false_verdicts={} ordinary_p99_ms={} ordinary_refused={} heavy_refused={}",
+             slow_verdicts={} false_verdicts={} ordinary_p99_ms={} ordinary_refused={} heavy_refused={} \
+             last_refusal_ms={} worst_template_refused_percent={:.0} cross_zone_percent={:.1} last_withdrawal_ms={}",
             find_percentile(&self.dashboard_latencies, 50).as_millis(),
             self.compute_dashboard_p99().as_millis(),
             find_percentile(&self.light_latencies, 99).as_millis(),
@@ -67,6 +91,10 @@ impl fmt::Display for LoadReport {
             self.compute_ordinary_p99().as_millis(),
             self.refused_dashboard_count - self.refused_heavy_count,
             self.refused_heavy_count,
+            self.last_refusal_after.as_millis(),
+            100.0 * self.compute_worst_refused_share(),
+            100.0 * self.compute_cross_zone_share(),
+            self.last_withdrawal_after.as_millis(),
         )
     }
 }

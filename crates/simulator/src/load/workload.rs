@@ -43,6 +43,30 @@ pub(super) struct PlannedQuery {
     pub(super) compute_time: Duration,
     pub(super) has_large_shuffle: bool,
     pub(super) is_heavy_panel: bool,
+    pub(super) template: u64,
+}
+
+impl PlannedQuery {
+    /// Gives `share` of the files new keys. Every query selects the same files.
+    pub(super) fn replace_files(&mut self, share: f64) {
+        for stage in &mut self.graph.stages {
+            let Tasks::Scan(tasks) = &mut stage.tasks else { continue };
+            for task in
+                tasks.iter_mut().filter(|it| (it.locality_key as f64) < share * u64::MAX as f64)
+            {
+                *task =
+                    create_task(FileRange { key: !task.locality_key, size_bytes: task.cost_bytes });
+            }
+        }
+    }
+}
+
+fn create_task(file: FileRange) -> ScanTask {
+    ScanTask {
+        descriptor: postcard::to_stdvec(&file).expect("a range has a fixed size").into(),
+        locality_key: file.key,
+        cost_bytes: file.size_bytes,
+    }
 }
 
 pub(super) struct Workload {
@@ -239,15 +263,11 @@ impl GraphBuilder {
             compute_time: self.compute_time,
             has_large_shuffle,
             is_heavy_panel: false,
+            template: self.template,
         }
     }
 
     fn add_scan(&mut self, model: StageModel, files: impl Iterator<Item = FileRange>) {
-        let create_task = |file: FileRange| ScanTask {
-            descriptor: postcard::to_stdvec(&file).expect("a range has a fixed size").into(),
-            locality_key: file.key,
-            cost_bytes: file.size_bytes,
-        };
         let tasks: Vec<_> = files.map(create_task).collect();
         let input_bytes = tasks.iter().map(|task| task.cost_bytes as f64).sum();
         self.add_stage(model, Tasks::Scan(tasks), Vec::new(), input_bytes);

@@ -34,12 +34,13 @@ const MESSAGE_CPU_TIME: Duration = Duration::from_micros(60);
 const PLANNING_CPU_TIME: Duration = Duration::from_millis(5);
 const SLOWDOWN_PROBE_TIME: Duration = Duration::from_millis(60);
 
-enum Occurrence {
+pub(super) enum Occurrence {
     Node(NodeId, Box<NodeStep>),
     Refresh,
     StartMeasurement,
     MoveSlowSet,
     KillNode,
+    AnnounceMembers,
     ReplaceNode { machine: usize },
 }
 
@@ -113,6 +114,7 @@ impl LoadWorld {
                 Occurrence::StartMeasurement => self.start_measurement(),
                 Occurrence::MoveSlowSet => self.move_slow_set(),
                 Occurrence::KillNode => self.kill_node(),
+                Occurrence::AnnounceMembers => self.announce_members(),
                 Occurrence::ReplaceNode { machine } => {
                     self.start_node(machine);
                     self.announce_members();
@@ -142,7 +144,7 @@ impl LoadWorld {
         self.timeline.schedule_at(time, Occurrence::Node(node_id, Box::new(step)));
     }
 
-    fn schedule_after(&mut self, delay: Duration, occurrence: Occurrence) {
+    pub(super) fn schedule_after(&mut self, delay: Duration, occurrence: Occurrence) {
         self.timeline.schedule_after(delay, occurrence);
     }
 
@@ -151,7 +153,7 @@ impl LoadWorld {
             id: NodeId(self.scenario_random.random()),
             placement_key: xxh3_64_with_seed(&machine.to_le_bytes(), self.options.seed),
             thread_count: self.options.threads,
-            zone: None,
+            zone: (!self.options.hide_zones).then_some((machine % self.options.zones) as u64),
         };
         let disabled_mechanisms = self.options.disable.iter().copied().collect();
         let options = SchedulerOptions { disabled_mechanisms, ..Default::default() };
@@ -166,18 +168,25 @@ impl LoadWorld {
     fn announce_members(&mut self) {
         let members: Vec<_> = self.machines.values().map(|machine| machine.node.peer).collect();
         for peer in &members {
-            self.handle_event(peer.id, Event::MembersChanged(members.clone()));
+            let is_connected = |other: &&Peer| {
+                !self.is_link_cut(peer.id, other.id) && !self.is_link_cut(other.id, peer.id)
+            };
+            let connected = members.iter().filter(is_connected).copied().collect();
+            self.handle_event(peer.id, Event::MembersChanged(connected));
         }
     }
 
     fn choose_node(&mut self) -> NodeId {
-        let index = self.scenario_random.random_range(0..self.machines.len());
-        *self.machines.keys().nth(index).expect("the index is in range")
+        let machines: Vec<_> = self.machines.iter().filter(|(_, it)| it.has_clients()).collect();
+        *machines[self.scenario_random.random_range(0..machines.len())].0
     }
 
     fn start_measurement(&mut self) {
         self.report = LoadReport::default();
-        self.move_slow_set();
+        match self.options.zone_fault {
+            Some(fault) => self.start_zone_fault(fault),
+            None => self.move_slow_set(),
+        }
         if let Some(seconds) = self.options.kill_every {
             self.schedule_after(Duration::from_secs(seconds) / 2, Occurrence::KillNode);
         }
@@ -192,15 +201,25 @@ impl LoadWorld {
         self.schedule_after(SLOW_SET_LIFETIME, Occurrence::MoveSlowSet);
     }
 
-    /// The node's clients reattach at another, or submit again if they have no query ID.
     fn kill_node(&mut self) {
         let victim = self.choose_node();
         let machine = self.get_machine(victim).node.machine;
-        self.machines.remove(&victim);
+        self.kill_nodes(&[victim]);
+        self.schedule_after(REPLACEMENT_DELAY, Occurrence::ReplaceNode { machine });
+        let interval = Duration::from_secs(self.options.kill_every.unwrap_or_default());
+        self.schedule_after(interval, Occurrence::KillNode);
+    }
+
+    /// The victims' clients reattach at other nodes, or submit again if they have no query ID.
+    pub(super) fn kill_nodes(&mut self, victims: &[NodeId]) {
+        self.machines.retain(|node_id, _| !victims.contains(node_id));
         for node_id in self.machines.keys().copied().collect::<Vec<_>>() {
-            self.handle_event(node_id, Event::PeerUnreachable(victim));
+            for &victim in victims {
+                self.handle_event(node_id, Event::PeerUnreachable(victim));
+            }
         }
-        let clients: Vec<_> = self.clients.extract_if(.., |_, it| it.node_id == victim).collect();
+        let clients: Vec<_> =
+            self.clients.extract_if(.., |_, it| victims.contains(&it.node_id)).collect();
         for (query_id, client) in clients {
             let index = self.random.random_range(0..self.machines.len());
             let node_id = *self.machines.keys().nth(index).expect("the index is in range");
@@ -211,9 +230,6 @@ impl LoadWorld {
                 self.connect_client(Client { node_id, ..client });
             }
         }
-        self.schedule_after(REPLACEMENT_DELAY, Occurrence::ReplaceNode { machine });
-        let interval = Duration::from_secs(self.options.kill_every.unwrap_or_default());
-        self.schedule_after(interval, Occurrence::KillNode);
     }
 
     fn refresh_dashboard(&mut self) {
@@ -224,7 +240,13 @@ impl LoadWorld {
         } else {
             (self.options.load, self.options.cost_factor)
         };
-        for query in self.workload.draw_refresh(arrived_at, cost_factor) {
+        for mut query in self.workload.draw_refresh(arrived_at, cost_factor) {
+            if arrived_at >= start {
+                query.replace_files(self.options.compacted_share);
+            }
+            if query.class == WorkloadClass::Dashboard {
+                self.report.template_counts.entry(query.template).or_default().1 += 1;
+            }
             let node_id = self.choose_node();
             self.connect_client(Client { query, arrived_at, node_id, is_accepted: false });
         }
@@ -278,9 +300,21 @@ impl LoadWorld {
         self.handle_event(node_id, Event::PlanningEnded(class));
     }
 
+    fn has_zone_fault(&self, node_id: NodeId) -> bool {
+        self.machines[&node_id].zone_fault.is_some()
+    }
+
+    fn get_measured_time(&self) -> Duration {
+        self.get_now().saturating_sub(self.get_measured_period().start)
+    }
+
     fn record_refusal(&mut self, client: &Client) {
-        let is_dashboard = client.query.class == WorkloadClass::Dashboard;
-        self.report.refused_dashboard_count += usize::from(is_dashboard);
+        if client.query.class != WorkloadClass::Dashboard || self.has_zone_fault(client.node_id) {
+            return;
+        }
+        self.report.refused_dashboard_count += 1;
+        self.report.template_counts.entry(client.query.template).or_default().0 += 1;
+        self.report.last_refusal_after = self.get_measured_time();
         self.report.refused_heavy_count += usize::from(client.query.is_heavy_panel);
     }
 
@@ -292,13 +326,13 @@ impl LoadWorld {
         }
     }
 
-    fn record_latency(&mut self, Client { query, arrived_at, .. }: &Client) {
+    fn record_latency(&mut self, Client { query, arrived_at, node_id, .. }: &Client) {
         let (latency, period) = (self.get_now() - *arrived_at, self.get_measured_period());
         if period.contains(&self.get_now()) {
             self.report.useful_time += query.compute_time;
         }
         match query.class {
-            _ if !period.contains(arrived_at) => {}
+            _ if !period.contains(arrived_at) || self.has_zone_fault(*node_id) => {}
             WorkloadClass::Analyst => self.report.analyst_latencies.push(latency),
             WorkloadClass::Dashboard => {
                 self.report.dashboard_latencies.push(latency);
@@ -329,6 +363,7 @@ impl LoadWorld {
             }
             NodeStep::Fetch(attempt_id) => self.fetch_inputs(node_id, attempt_id),
             NodeStep::EndSlice(attempt_id) => self.end_slice(node_id, attempt_id),
+            NodeStep::Plan(_) if !machine.can_reach_store() => {}
             NodeStep::Plan(query_id) => {
                 let duration = machine.charge_overhead(PLANNING_CPU_TIME);
                 let planner_count = 1 + self.options.threads / 4;
@@ -347,9 +382,15 @@ impl LoadWorld {
     pub(super) fn handle_event(&mut self, node_id: NodeId, event: Event) {
         let now = self.get_now();
         let node = &mut self.get_machine(node_id).node;
-        let was_slow = node.scheduler.is_slow();
+        let (was_slow, was_available) = (node.scheduler.is_slow(), node.scheduler.is_available());
         node.scheduler.handle_event(node.read_clock(now), event);
         let has_turned_slow = node.scheduler.is_slow() && !was_slow;
+        if was_available
+            && !node.scheduler.is_available()
+            && !self.machines[&node_id].can_reach_store()
+        {
+            self.report.last_withdrawal_after = self.get_measured_time();
+        }
         self.report.slow_verdict_count += usize::from(has_turned_slow);
         let is_healthy = self.get_machine(node_id).slow_kind.is_none();
         self.report.false_verdict_count += usize::from(has_turned_slow && is_healthy);
@@ -417,6 +458,9 @@ impl LoadWorld {
             let step = NodeStep::Event(Event::PeerUnreachable(to));
             return self.schedule_step(from, now + 2 * NETWORK_LATENCY, step);
         }
+        if self.is_link_cut(from, to) {
+            return self.drop_message(from, to);
+        }
         let size_bytes = postcard::experimental::serialized_size(&message);
         let size_bytes = size_bytes.expect("messages have a known length") as u64;
         let sent_at = self.get_machine(from).run_on_control_thread(now, MESSAGE_CPU_TIME);
@@ -436,6 +480,10 @@ impl LoadWorld {
         let megabytes_per_second = self.options.link_megabytes * u64::from(self.options.threads);
         let duration = Duration::from_nanos(1000 * size_bytes / megabytes_per_second);
         let now = self.get_now();
+        let [from_zone, to_zone] =
+            [from, to].map(|it| self.machines[&it].node.machine % self.options.zones);
+        self.report.peer_bytes += size_bytes;
+        self.report.cross_zone_bytes += if from_zone == to_zone { 0 } else { size_bytes };
         let sent_at = self.get_machine(from).egress.enqueue_work(now, duration);
         let received_at = self.get_machine(to).ingress.enqueue_work(now, duration);
         if duration > NETWORK_LATENCY {
@@ -450,10 +498,12 @@ impl LoadWorld {
         let now = self.get_now();
         let machine = self.get_machine(node_id);
         let link_delay = 2 * machine.get_link_delay(SlowKind::StoreLink);
+        let can_reach_store = machine.can_reach_store();
         let (steps, requests) = machine.node.run_tasks(now);
         for (operation, sender) in requests {
             let delay = match operation {
                 Operation::Sleep(duration) => duration,
+                _ if !can_reach_store => self.get_measured_period().end + DRAIN_PERIOD,
                 Operation::Get(_) => link_delay + draw_log_millis(&mut self.random, 15.0, 50.0),
                 _ => link_delay + draw_log_millis(&mut self.random, 30.0, 90.0),
             };
