@@ -32,6 +32,7 @@ def parse_arguments() -> argparse.Namespace:
     binary_directory = os.environ.get("SHOAL_BIN_DIR", "target/release")
     add = parser.add_argument
     add("--nodes", type=int, default=6, help="single-threaded nodes")
+    add("--zones", type=int, default=0, help="zones, which adds their partitions; 0 for none")
     add_load_arguments(parser)
     add("--drains", type=int, default=2, help="SIGTERMs under pooled clients, after the faults")
     add("--binaries", type=Path, default=binary_directory, help="has shoal and shoal-store")
@@ -42,6 +43,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.nodes < MIN_NODE_COUNT:
         parser.error(f"--nodes is {arguments.nodes}, expected at least {MIN_NODE_COUNT}")
+    if arguments.zones not in (0, *range(2, arguments.nodes + 1)):
+        parser.error(f"--zones is {arguments.zones}, expected 0, or 2 to --nodes")
     if min(arguments.duration, arguments.rows, arguments.rate) <= 0 or arguments.seed < 0:
         parser.error("--duration, --rows and --rate must be positive, and --seed not negative")
     if arguments.check_only and not arguments.output:
@@ -61,7 +64,14 @@ def main() -> int:
             print(f"recording the run in {directory}", file=sys.stderr)
             directory.mkdir(parents=True, exist_ok=True)
             options = create_load_options(arguments)
-            record_run(arguments.binaries, directory, arguments.nodes, arguments.drains, options)
+            record_run(
+                arguments.binaries,
+                directory,
+                arguments.nodes,
+                arguments.zones,
+                arguments.drains,
+                options,
+            )
         record = read_record(directory / RECORD_FILE)
         merge_fault_logs(record, arguments.fault_log)
     except OSError as error:

@@ -10,7 +10,14 @@ from shoal_faults.record import BUSY, MICROS_PER_SECOND, Record
 
 PERCENTILES = {"p50": 0.5, "p90": 0.9, "p99": 0.99, "max": 1.0}
 #: A driver that is replaced during one of these faults is still alive.
-NON_FATAL_KINDS = {"pause", "slow", "store_partition", "peer_partition", "group_partition"}
+NON_FATAL_KINDS = {
+    "pause",
+    "slow",
+    "store_partition",
+    "peer_partition",
+    "group_partition",
+    "zone_partition",
+}
 TAKEOVER_GOAL_MICROS = 2 * MICROS_PER_SECOND
 
 

@@ -11,11 +11,16 @@ from shoal_faults.node_faults import NODE_FAULTS, FaultProfile, fail_node
 from shoal_faults.processes import Cluster, Node, Store, set_store_outage
 from shoal_faults.record import Fault, FaultKind, Recorder, get_micros
 from shoal_faults.tasks import TaskGroup, wait_until
+from shoal_faults.zones import PARTITION_MODES, partition_zone
 
 FAULTS: dict[FaultKind, FaultProfile] = NODE_FAULTS | {
     "group_partition": FaultProfile(4, [2, 5, 12, 12, 30], ["one_node", "half"]),
     "cluster_restart": FaultProfile(1, [0, 2], []),
     "store_outage": FaultProfile(1, [3, 6, 12, 20], ["unavailable", "disconnect", "hang"]),
+}
+#: Added if the nodes have zones.
+ZONE_FAULTS: dict[FaultKind, FaultProfile] = {
+    "zone_partition": FaultProfile(12, [2, 5, 5, 12, 30], PARTITION_MODES),
 }
 #: For runs in which this process injects no other fault.
 MEAN_OUTAGE_GAP_SECONDS = 180
@@ -25,18 +30,20 @@ TARGET_TIMEOUT_SECONDS = 3
 MAX_FAULTS_PER_QUERY = 2
 
 
-def generate_faults(random: Random) -> Iterator[tuple[FaultKind, str | None]]:
+def generate_faults(
+    random: Random, faults: dict[FaultKind, FaultProfile]
+) -> Iterator[tuple[FaultKind, str | None]]:
     """Yield kinds and modes. The first round has each disk state and each other kind once."""
     disk_states = list(DISK_STATES)
-    for kind in FAULTS:
+    for kind in faults:
         if kind != "kill":
             if disk_states:
                 yield "kill", disk_states.pop()
-            yield kind, FAULTS[kind].draw_mode(random)
-    kinds = [kind for kind, profile in FAULTS.items() for _ in range(profile.round_count)]
+            yield kind, faults[kind].draw_mode(random)
+    kinds = [kind for kind, profile in faults.items() for _ in range(profile.round_count)]
     while True:
         for kind in random.sample(kinds, len(kinds)):
-            yield kind, FAULTS[kind].draw_mode(random)
+            yield kind, faults[kind].draw_mode(random)
 
 
 def fail_store(
@@ -72,12 +79,13 @@ class Injector:
         self._target_random = Random(f"targets {seed}")
         self._partition_lock = threading.Lock()
         self.tasks = TaskGroup()
+        self.faults = FAULTS | ZONE_FAULTS if cluster.nodes[0].zone else FAULTS
         self.injected_kinds: set[FaultKind] = set()
 
     def inject_until(self, stop: threading.Event, max_duration_seconds: float) -> None:
         random = Random(f"faults {self._seed}")
-        for kind, mode in generate_faults(random):
-            duration = min(random.choice(FAULTS[kind].durations_seconds), max_duration_seconds)
+        for kind, mode in generate_faults(random, self.faults):
+            duration = min(random.choice(self.faults[kind].durations_seconds), max_duration_seconds)
             if stop.wait(random.uniform(0.5, 1.5) * MEAN_GAP_SECONDS):
                 return
             if not (node := self._choose_target(stop)):
@@ -89,6 +97,8 @@ class Injector:
             elif kind == "group_partition":
                 if self._partition_lock.acquire(blocking=False):
                     self.tasks.start_task(partial(self._split_cluster, node, duration, mode))
+            elif kind == "zone_partition":
+                self.tasks.start_task(partial(self._partition_zone, node.zone, duration, mode))
             else:
                 node.has_fault = True
                 context = (self._cluster, self._recorder, self.tasks.stop)
@@ -131,6 +141,13 @@ class Injector:
         ids = [node.id for node in group]
         self._recorder.add_event(Fault("group_partition", ids, started_micros, get_micros(), mode))
         self._partition_lock.release()
+
+    def _partition_zone(self, zone: str | None, duration: float, mode: str | None) -> None:
+        with self._partition_lock, partition_zone(self._cluster.nodes, zone, mode) as nodes:
+            started_micros = get_micros()
+            self.tasks.stop.wait(duration)
+        ids = [node.id for node in nodes]
+        self._recorder.add_event(Fault("zone_partition", ids, started_micros, get_micros(), mode))
 
     def _restart_cluster(self, stop: threading.Event, duration: float) -> None:
         nodes = self._cluster.kill_all_nodes()

@@ -102,6 +102,8 @@ class NodeOptions:
     advertise_host: str | None = None
     first_port: int = 0
     config_path: Path | None = None
+    #: With 0, the nodes have no zones.
+    zone_count: int = 0
 
 
 @dataclass(eq=False)
@@ -109,6 +111,7 @@ class Node(Endpoint):
     """One incarnation of a node. Each of its proxies is keyed by the fault that it injects."""
 
     slot_index: int
+    zone: str | None
     process: subprocess.Popen[bytes]
     proxies: dict[FaultKind, subprocess.Popen[bytes]]
     log_path: Path
@@ -195,6 +198,7 @@ class Cluster:
         command += ["--catalog", CATALOG_URL, "--ledger", LEDGER_URL]
         command += ["--threads=1", f"--memory-limit={NODE_MEMORY_LIMIT}"]
         command += [f"--config={options.config_path}"] if options.config_path else []
+        command += [f"--zone=zone-{slot_index % options.zone_count}"] if options.zone_count else []
         log_path = options.log_directory / f"starting-{slot_index}.log"
         started_micros, deadline = get_micros(), time.monotonic() + START_TIMEOUT_SECONDS
         while not (node := self._try_start_node(slot_index, command, log_path)):
@@ -236,6 +240,7 @@ class Cluster:
             id=fields["id"],
             addresses={"postgres": postgres, "http": http, "flight": flight},
             slot_index=slot_index,
+            zone=fields.get("zone"),
             process=process,
             proxies=proxies,
             log_path=log_path.rename(log_path.with_name(f"{fields['id']}.log")),

@@ -41,6 +41,7 @@ FaultKind = Literal[
     "store_partition",
     "peer_partition",
     "group_partition",
+    "zone_partition",
     "cluster_restart",
     "store_outage",
     "power_loss",

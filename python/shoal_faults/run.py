@@ -8,7 +8,7 @@ from pathlib import Path
 
 from shoal_faults.audit import AUDIT_THREAD_COUNT, audit_results
 from shoal_faults.client import WAIT_TIMEOUT_SECONDS
-from shoal_faults.injector import FAULTS, Injector
+from shoal_faults.injector import Injector
 from shoal_faults.isolation import record_careless_queries, record_rolling_restart
 from shoal_faults.lake import LakeWriter
 from shoal_faults.load import AcceptedQuery, Load
@@ -24,7 +24,12 @@ FIRST_ROUND_TIMEOUT_SECONDS = 120
 
 
 def record_run(
-    binary_directory: Path, directory: Path, node_count: int, drain_count: int, options: LoadOptions
+    binary_directory: Path,
+    directory: Path,
+    node_count: int,
+    zone_count: int,
+    drain_count: int,
+    options: LoadOptions,
 ) -> None:
     """Write the record, the lake and the nodes' logs to `directory`."""
     seed = options.seed
@@ -34,7 +39,13 @@ def record_run(
         writer = LakeWriter(directory, options, recorder)
         program = binary_directory / "shoal"
         cluster = Cluster(
-            NodeOptions(program, store.address, directory / "caches", directory / "node-logs"),
+            NodeOptions(
+                program,
+                store.address,
+                directory / "caches",
+                directory / "node-logs",
+                zone_count=zone_count,
+            ),
             recorder,
         )
         load = Load(cluster.nodes, recorder, seed)
@@ -95,4 +106,6 @@ def _run_load(options: LoadOptions, writer: LakeWriter, load: Load, injector: In
         max_fault_seconds = options.duration_seconds / 3
         sources.start_task(partial(injector.inject_until, sources.stop, max_fault_seconds))
         sources.stop.wait(options.duration_seconds)
-        wait_until(lambda: injector.injected_kinds == set(FAULTS), FIRST_ROUND_TIMEOUT_SECONDS)
+        wait_until(
+            lambda: injector.injected_kinds == set(injector.faults), FIRST_ROUND_TIMEOUT_SECONDS
+        )

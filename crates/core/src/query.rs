@@ -47,6 +47,9 @@ pub enum WorkloadClass {
 }
 
 impl WorkloadClass {
+    /// Every class, in order of priority.
+    pub const ALL: [Self; 2] = [Self::Dashboard, Self::Analyst];
+
     /// Returns the name used in settings, requests and metrics.
     pub fn get_name(self) -> &'static str {
         match self {
@@ -66,13 +69,10 @@ impl FromStr for WorkloadClass {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        [Self::Dashboard, Self::Analyst]
-            .into_iter()
-            .find(|class| class.get_name() == text)
-            .ok_or_else(|| {
-                let message = format!("workload class {text:?} is neither dashboard nor analyst");
-                Error::new(ErrorKind::InvalidParameter, message)
-            })
+        Self::ALL.into_iter().find(|class| class.get_name() == text).ok_or_else(|| {
+            let message = format!("workload class {text:?} is neither dashboard nor analyst");
+            Error::new(ErrorKind::InvalidParameter, message)
+        })
     }
 }
 

@@ -1,5 +1,6 @@
 //! What an operator decides about a node.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use shoal_catalog::CatalogOptions;
 use shoal_cluster::PeerSecret;
-use shoal_core::{LimitPolicy, TestSwitch};
+use shoal_core::{LimitPolicy, TestSwitch, WorkloadClass};
 use shoal_planner::{SkewHandling, SplitOptions};
 use shoal_scheduler::{Mechanism, SchedulerOptions};
 use shoal_server::ServerOptions;
@@ -34,6 +35,8 @@ pub struct NodeOptions {
     pub advertise_host: Option<String>,
     /// The failure domain that the node shares with others, if any.
     pub zone: Option<String>,
+    /// The classes whose queries the node drives and computes. It is not empty.
+    pub workload_classes: BTreeSet<WorkloadClass>,
     /// The users, certificate and limits of the client ports. Without users, anyone may log in,
     /// and those ports must be on loopback.
     pub server: ServerOptions,

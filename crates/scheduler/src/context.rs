@@ -7,6 +7,7 @@ use shoal_core::{AttemptId, NodeId, QueryId};
 
 use crate::costs::CostModel;
 use crate::durable::Request;
+use crate::liveness::Liveness;
 use crate::message::{Body, Subject, ToProber};
 use crate::peers::Peers;
 use crate::policy::RepeatBudget;
@@ -19,6 +20,7 @@ pub(crate) struct Context {
     pub(crate) now: Instant,
     pub(crate) started_at: Instant,
     pub(crate) peers: Peers,
+    pub(crate) liveness: Liveness,
     pub(crate) options: SchedulerOptions,
     /// The number of queries that this node drives.
     pub(crate) driver_count: usize,
@@ -42,6 +44,7 @@ impl Context {
             now,
             started_at: now,
             peers,
+            liveness: Liveness::default(),
             options,
             driver_count: 0,
             is_exiting: false,

@@ -51,7 +51,7 @@ impl Escalations {
     pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
         let now = context.now;
         for (query_id, _) in self.0.extract_if(.., |_, due| *due <= now) {
-            for node_id in context.peers.rank_nodes(context.peers.get_local_group(), 0, 1) {
+            for node_id in context.peers.list_nearby_nodes(0) {
                 context.send(node_id, query_id, ToWatcher::Orphaned);
             }
         }

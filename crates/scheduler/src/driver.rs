@@ -218,7 +218,9 @@ impl Driver {
 
     fn message_standby(&mut self, context: &mut Context, message: ToWatcher) {
         let query_id = self.get_query_id();
-        if let Some(standby) = context.peers.find_substitute(query_id.0 as u64) {
+        if let Some(standby) =
+            context.peers.find_substitute(self.header.priority.class, query_id.0 as u64)
+        {
             self.watchers.insert(standby);
             context.send(standby, query_id, message);
         }
@@ -230,7 +232,7 @@ impl Driver {
         from: NodeId,
         message: ToDriver,
     ) {
-        self.dispatcher.mark_heard(context.now, from);
+        self.dispatcher.mark_heard(from);
         match message {
             ToDriver::Claim(claim) => {
                 context.peers.set_warm(from, claim.is_warm);

@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use shoal_core::NodeId;
 
+use crate::peers::PARTNER_COUNT;
 use crate::window::{SlidingWindow, find_percentile};
 
 /// A measurement is the median of this many samples, so one pause or one stall changes nothing.
 const SAMPLE_COUNT: usize = 5;
-const PEER_COUNT: usize = 9;
 /// A slow node recovers below this share of each limit. The gap keeps it from alternating.
 const RECOVERY_SHARE: f32 = 0.7;
 /// Long enough for the probes of a slow node to replace its samples.
@@ -57,11 +57,14 @@ impl Resource {
 pub(crate) struct Measurements([f32; 3]);
 
 impl Measurements {
-    /// Includes the delay of a saturated link, which the node does not count against itself. A peer
-    /// meets the same delay even while its own link is idle.
-    pub(crate) fn include_congestion(&mut self, round_trip: Duration) {
-        let seconds = &mut self.0[Resource::PeerLink as usize];
-        *seconds = seconds.max(round_trip.as_secs_f32());
+    /// Raises the measurement of the link `resource` to `latency`.
+    pub(crate) fn include_latency(&mut self, resource: Resource, latency: Duration) {
+        let seconds = &mut self.0[resource as usize];
+        *seconds = seconds.max(latency.as_secs_f32());
+    }
+
+    pub(crate) fn get_store_seconds(&self) -> f32 {
+        self.0[Resource::StoreLink as usize]
     }
 }
 
@@ -110,9 +113,11 @@ pub(crate) struct Health {
     slowdowns: SlidingWindow<f32, SAMPLE_COUNT>,
     store_latencies: SlidingWindow<f32, SAMPLE_COUNT>,
     /// As few as possible of each peer, so that a slow peer does not look like a slow link.
-    replies: SlidingWindow<ProbeReply, PEER_COUNT>,
+    replies: SlidingWindow<ProbeReply, PARTNER_COUNT>,
     measurements: Measurements,
     slow_since: Option<Instant>,
+    /// See [`Self::is_confirmed_slow`].
+    is_confirmed: bool,
     recovered_at: Option<Instant>,
     relapse_count: u32,
     /// Set while many peers are excluded. The cause is then hardly this node, and it must not add
@@ -129,6 +134,12 @@ impl Health {
 
     pub(crate) fn is_slow(&self) -> bool {
         self.slow_since.is_some()
+    }
+
+    /// Like [`Self::is_slow`], once the cause cannot be a slowdown of the store for all nodes. The
+    /// first nodes to measure one find their peers' last measurements still normal.
+    pub(crate) fn is_confirmed_slow(&self) -> bool {
+        self.is_slow() && self.is_confirmed
     }
 
     pub(crate) fn is_peer_link_slow(&self) -> bool {
@@ -181,9 +192,8 @@ impl Health {
     /// Returns whether probes are late by less than a slow link would explain. A process that is
     /// throttled but has little work shows no other symptom.
     pub(crate) fn may_be_throttled(&self) -> bool {
-        let resource = Resource::PeerLink;
-        self.find_typical(resource).is_some_and(|typical| {
-            self.measurements.0[resource as usize] > THROTTLED_SECONDS.max(5.0 * typical)
+        self.find_typical(Resource::PeerLink).is_some_and(|typical| {
+            summarize_samples(self.list_round_trips(), 50) > THROTTLED_SECONDS.max(5.0 * typical)
         })
     }
 
@@ -223,13 +233,16 @@ impl Health {
     fn update_verdict(&mut self, now: Instant) {
         self.measurements = Measurements([
             summarize_samples(self.slowdowns.iter(), 50),
-            // One slow peer of two would move the median.
-            summarize_samples(self.list_round_trips(), if self.peer_count == 2 { 0 } else { 50 }),
+            // Half of the samples may be of one slow peer or zone.
+            summarize_samples(self.list_round_trips(), 25),
             summarize_samples(self.store_latencies.iter(), 50),
         ]);
         let share = if self.is_slow() { RECOVERY_SHARE } else { 1.0 };
         let slow_resource =
             Resource::ALL.into_iter().find(|&resource| self.exceeds_limit(resource, share));
+        let has_lasted = self.slow_since.is_some_and(|since| now >= since + MIN_SLOW_PERIOD);
+        self.is_confirmed = self.is_confirmed_slow()
+            || slow_resource.is_some_and(|it| it != Resource::StoreLink || has_lasted);
         match (slow_resource, self.slow_since) {
             (Some(resource), None) if !self.is_needed => {
                 let measurement = self.find_evidence(resource);

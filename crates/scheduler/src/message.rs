@@ -22,6 +22,18 @@ pub(crate) const OFFER_INTERVAL: Duration = Duration::from_millis(500);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message(pub(crate) Subject);
 
+impl Message {
+    /// Returns whether it shows that the sender receives this node's offers or probes.
+    pub(crate) fn is_answer(&self) -> bool {
+        use ToDriver::{Claim, Decline, Defer};
+        matches!(
+            self.0,
+            Subject::Health(ToProber::ProbeReply { .. })
+                | Subject::Query(_, Body::ToDriver(Claim(_) | Decline | Defer(_)))
+        )
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Subject {
     Query(QueryId, Body),

@@ -11,6 +11,8 @@ use shoal_core::NodeId;
 use crate::context::Context;
 use crate::durable::Request;
 use crate::health::{Health, Resource, Traffic};
+use crate::isolation::Isolation;
+use crate::liveness::{Liveness, SILENCE_TIMEOUT};
 use crate::message::ToProber;
 use crate::peers::mix_bits;
 use crate::window::{SlidingWindow, find_median, find_percentile};
@@ -33,6 +35,11 @@ const MAX_CONGESTION_DELAY: Duration = Duration::from_secs(2);
 pub(crate) struct HealthProber {
     health: Health,
     traffic: Traffic,
+    isolation: Isolation,
+    /// Of the latest probe of the store.
+    store_probe_timeout: Duration,
+    /// Of the last one that ended, or [`MAX_STORE_PROBE_TIMEOUT`] if it timed out.
+    store_latency: Duration,
     /// Unlike the samples of `health`, these include those on a saturated link.
     round_trips: SlidingWindow<Duration, 8>,
     started_at: Instant,
@@ -53,6 +60,9 @@ impl HealthProber {
         Self {
             health: Health::default(),
             traffic: Traffic::new(now),
+            isolation: Isolation::default(),
+            store_probe_timeout: Duration::ZERO,
+            store_latency: Duration::ZERO,
             round_trips: SlidingWindow::default(),
             started_at: now,
             active_until: now,
@@ -69,6 +79,19 @@ impl HealthProber {
         self.health.is_slow()
     }
 
+    pub(crate) fn is_confirmed_slow(&self) -> bool {
+        self.health.is_confirmed_slow()
+    }
+
+    pub(crate) fn is_isolated(&self) -> bool {
+        self.isolation.is_isolated()
+    }
+
+    /// Restarts the timeouts after a pause of this node, in which it could hear nothing.
+    pub(crate) fn handle_local_pause(&mut self) {
+        self.isolation.peers.record_answer();
+    }
+
     pub(crate) fn is_peer_link_slow(&self) -> bool {
         self.health.is_peer_link_slow()
     }
@@ -82,8 +105,10 @@ impl HealthProber {
     }
 
     /// Starts or prolongs probing, because the node has a query.
-    pub(crate) fn mark_active(&mut self, context: &Context) {
+    pub(crate) fn mark_active(&mut self, context: &mut Context) {
         if !self.is_probing(context.now) {
+            context.liveness = Liveness::default();
+            self.isolation = Isolation::default();
             self.next_peer_probe_at = context.now;
         }
         if context.options.is_enabled(Mechanism::Avoidance) && context.peers.get_member_count() > 1
@@ -93,7 +118,7 @@ impl HealthProber {
     }
 
     fn is_probing(&self, now: Instant) -> bool {
-        now < self.active_until || self.is_slow()
+        now < self.active_until || self.is_slow() || self.is_isolated()
     }
 
     pub(crate) fn poll_timeout(&self, now: Instant) -> Option<Instant> {
@@ -111,9 +136,10 @@ impl HealthProber {
         if self.next_peer_probe_at <= now {
             self.probe_peer(context);
         }
-        if self.next_store_probe_at.take_if(|due| *due <= now).is_some() {
-            let timeout = self.health.compute_latency_limit(Resource::StoreLink).mul_f32(1.2);
-            context.call_ledger(Request::Probe { timeout: timeout.min(MAX_STORE_PROBE_TIMEOUT) });
+        self.probe_store_if_due(context);
+        if !context.liveness.is_suspended(now) {
+            self.exclude_silent_peers(context);
+            self.isolation.check_timeouts(now);
         }
         let needs_cpu_probe = self.is_slow() || (!has_attempts && self.health.may_be_throttled());
         if needs_cpu_probe && self.next_cpu_probe_at.take_if(|due| *due <= now).is_some() {
@@ -121,21 +147,63 @@ impl HealthProber {
         }
     }
 
+    /// While the peers are silent, a probe must tell a lost store from a slow one, and soon.
+    fn probe_store_if_due(&mut self, context: &mut Context) {
+        let now = context.now;
+        let are_peers_silent = self.isolation.peers.has_lasted(now, SILENCE_TIMEOUT / 3);
+        let min_timeout = if are_peers_silent { SILENCE_TIMEOUT } else { Duration::ZERO };
+        let is_urgent = self.store_probe_timeout < min_timeout;
+        if self.next_store_probe_at.take_if(|due| *due <= now || is_urgent).is_some() {
+            let timeout = self.health.compute_latency_limit(Resource::StoreLink).mul_f32(1.2);
+            self.store_probe_timeout = timeout.clamp(min_timeout, MAX_STORE_PROBE_TIMEOUT);
+            self.isolation.store.record_probe(now);
+            context.call_ledger(Request::Probe { timeout: self.store_probe_timeout });
+        }
+    }
+
+    /// The group hears of a suspect once. This node excludes it for as long as it is silent.
+    fn exclude_silent_peers(&mut self, context: &mut Context) {
+        let (now, congestion_delay) = (context.now, context.congestion_delay);
+        for peer in context.liveness.take_suspects(now, &context.peers, congestion_delay) {
+            if context.peers.is_eligible(peer) && context.peers.suspect(peer, now) {
+                metrics::counter!("shoal_suspicions_total").increment(1);
+                context.send_to_neighbours(ToProber::Suspect(peer));
+                context.send_to_prober(peer, ToProber::Suspect(peer));
+            }
+        }
+        for peer in context.liveness.take_unusable(now, congestion_delay) {
+            if context.peers.is_member(peer) {
+                context.peers.exclude(peer, now);
+                self.send_probe(context, peer, now);
+            } else {
+                context.liveness.forget_peer(peer);
+            }
+        }
+    }
+
+    fn send_probe(&mut self, context: &mut Context, peer: NodeId, due: Instant) {
+        context.liveness.record_request(context.now, peer);
+        if !context.peers.is_in_local_zone(peer) {
+            self.isolation.peers.record_probe(context.now);
+        }
+        let (due_after, transferred_bytes) =
+            (due - self.started_at, self.traffic.transferred_bytes);
+        context.send_to_prober(peer, ToProber::Probe { due_after, transferred_bytes });
+    }
+
     /// The round trip counts from when the probe was due, which includes any time in which the
     /// process was not running. The interval is random so that it matches no CPU quota's period.
     fn probe_peer(&mut self, context: &mut Context) {
         self.probe_count += 1;
         self.traffic.update_peak(context.now);
-        self.health.is_needed = !context.peers.can_spare_node();
-        let neighbours = context.peers.list_neighbours();
-        self.health.peer_count = neighbours.len();
+        self.health.is_needed = !context.peers.can_spare_node(context.node_id);
+        let partners = context.peers.list_partners();
+        self.health.peer_count = partners.len();
         let index = (context.node_id.0 >> 1) + self.probe_count;
-        if let Some(index) = index.checked_rem(neighbours.len() as u64) {
-            let due_after = self.next_peer_probe_at - self.started_at;
-            context.send_to_prober(
-                neighbours[index as usize],
-                ToProber::Probe { due_after, transferred_bytes: self.traffic.transferred_bytes },
-            );
+        if let Some(index) = index.checked_rem(partners.len() as u64) {
+            self.send_probe(context, partners[index as usize], self.next_peer_probe_at);
+        } else {
+            self.isolation.peers.record_answer();
         }
         let jitter = 0.5 + mix_bits(index) as f64 / u64::MAX as f64;
         self.next_peer_probe_at = context.now + MEAN_PEER_PROBE_INTERVAL.mul_f64(jitter);
@@ -147,6 +215,12 @@ impl HealthProber {
     }
 
     pub(crate) fn handle_store_latency(&mut self, now: Instant, latency: Duration) {
+        self.store_latency = MAX_STORE_PROBE_TIMEOUT;
+        if latency < self.store_probe_timeout {
+            self.store_latency = latency;
+            self.isolation.store.record_answer();
+            self.isolation.record_store_access();
+        }
         let is_suspicious = latency > self.health.compute_latency_limit(Resource::StoreLink);
         self.health.record_store_latency(now, latency);
         let is_urgent = is_suspicious && !self.is_slow();
@@ -167,15 +241,29 @@ impl HealthProber {
         match message {
             ToProber::Probe { due_after, transferred_bytes } => {
                 let mut measurements = self.health.get_measurements();
-                // Below the median, because one of two peers may be slow.
+                // The sender meets the delay of a saturated link, which this node does not count against
+                // itself. It is below the median, because one of two peers may be slow.
                 let round_trip = find_percentile(self.round_trips.iter(), 40);
-                measurements.include_congestion(round_trip.unwrap_or_default());
+                measurements.include_latency(Resource::PeerLink, round_trip.unwrap_or_default());
+                measurements.include_latency(Resource::StoreLink, self.store_latency);
                 let reply = ToProber::ProbeReply { due_after, transferred_bytes, measurements };
                 context.send_to_prober(from, reply);
+                // A partner in another group gets no notices.
+                if self.next_notice_at.is_some() {
+                    context.send_to_prober(from, ToProber::Unavailable);
+                }
             }
             ToProber::ProbeReply { due_after, transferred_bytes, measurements } => {
+                if !context.peers.is_in_local_zone(from) {
+                    self.isolation.peers.record_answer();
+                    if measurements.get_store_seconds() < MAX_STORE_PROBE_TIMEOUT.as_secs_f32() {
+                        self.isolation.record_store_access();
+                    }
+                }
                 let round_trip = (now - self.started_at).saturating_sub(due_after);
-                self.round_trips.push(round_trip);
+                if !context.peers.is_excluded(from) {
+                    self.round_trips.push(round_trip);
+                }
                 let typical = find_median(self.round_trips.iter()).unwrap_or_default();
                 context.congestion_delay =
                     (ROUND_TRIPS_PER_TIMEOUT * typical).min(MAX_CONGESTION_DELAY);
@@ -193,7 +281,10 @@ impl HealthProber {
             ToProber::Warm => context.peers.set_warm(from, true),
             ToProber::Refutation => context.peers.refute_suspicion(from, now),
             ToProber::Suspect(suspect) if suspect != context.node_id => {
-                context.peers.suspect(suspect, now);
+                // A node that can only send finds all others silent.
+                if !context.peers.is_excluded(from) {
+                    context.peers.suspect(suspect, now);
+                }
             }
             ToProber::Suspect(_) => {
                 self.mark_active(context);

@@ -18,7 +18,7 @@ use crate::deadline::Escalations;
 use crate::driver::Driver;
 use crate::durable::{Request, Response, Takeover};
 use crate::message::{Body, Offer, OfferKind, Subject, ToDriver, ToProber, ToWatcher, ToWorker};
-use crate::peers::Peers;
+use crate::peers::{Group, Peers};
 use crate::prober::HealthProber;
 use crate::sweeper::Sweeper;
 use crate::warmer::Warmer;
@@ -86,7 +86,18 @@ impl Scheduler {
 
     /// Returns whether this node takes work from other nodes, and should take new queries.
     pub fn is_available(&self) -> bool {
-        !self.has_store_fault() && !self.is_draining && !self.is_slow()
+        !self.has_store_fault() && !self.is_draining && !self.is_slow() && !self.is_isolated()
+    }
+
+    /// Returns whether another node would serve clients better. That excludes [`Self::has_store_fault`],
+    /// which may hold at all nodes.
+    pub fn has_local_fault(&self) -> bool {
+        self.is_draining || self.prober.is_confirmed_slow() || self.is_isolated()
+    }
+
+    /// Returns whether this node has lost the store and every peer outside its zone.
+    pub fn is_isolated(&self) -> bool {
+        self.prober.is_isolated()
     }
 
     /// Returns whether the store fails or refuses this node's requests.
@@ -100,6 +111,12 @@ impl Scheduler {
         self.advance_clock(now);
         check_admission(&self.context, self.worker.get_queues(), request, None)?;
         self.worker.get_queues()[request.class as usize].planning_count += 1;
+        self.prober.mark_active(&mut self.context);
+        self.next_timeout = self
+            .next_timeout
+            .into_iter()
+            .chain(self.prober.poll_timeout(now).map(|due| due.max(now)))
+            .min();
         Ok(())
     }
 
@@ -111,15 +128,29 @@ impl Scheduler {
         check_admission(&self.context, self.worker.get_queues(), &request, Some((&**graph).into()))
     }
 
-    /// Returns a node to which an unavailable node should pass a new query, chosen by `key`.
-    pub fn find_substitute(&self, key: u64) -> Option<NodeId> {
-        self.context.peers.find_substitute(key)
+    /// Returns whether this node is available, and in the pool on which `class` currently runs.
+    pub fn drives_class(&self, class: WorkloadClass) -> bool {
+        self.is_available() && self.context.peers.is_in_pool(class)
     }
 
-    /// Returns all nodes that [`Self::find_substitute`] chooses from, ranked by `key`.
+    /// Returns the peer that should drive a new query, chosen by `key`, unless [`Self::drives_class`].
+    pub fn choose_driver(&self, class: WorkloadClass, key: u64) -> Option<NodeId> {
+        self.context.peers.find_substitute(class, key).filter(|_| !self.drives_class(class))
+    }
+
+    /// Returns the nodes on which queries of `class` currently run, excluded ones included.
+    pub fn get_pool_members(&self, class: WorkloadClass) -> &[Peer] {
+        self.context.peers.get_members(Group::cover_pool(class))
+    }
+
+    /// Returns the first of [`Self::list_substitutes`].
+    pub fn find_substitute(&self, key: u64) -> Option<NodeId> {
+        self.list_substitutes(key).first().copied()
+    }
+
+    /// Returns the peers that can read the ledger or the catalog for this node, ranked by `key`.
     pub fn list_substitutes(&self, key: u64) -> Vec<NodeId> {
-        let peers = &self.context.peers;
-        let mut node_ids = peers.rank_nodes(peers.get_local_group(), key, 0);
+        let mut node_ids = self.context.peers.list_nearby_nodes(key);
         node_ids.retain(|&node_id| node_id != self.context.node_id);
         node_ids
     }
@@ -218,12 +249,14 @@ impl Scheduler {
         context.now = now;
         context.peers.expire_suspicions(now);
         self.worker.advance_attempts(now);
+        context.liveness.record_timer_delay(now, now - self.next_timeout.unwrap_or(now));
         if let Some(due) = self.next_timeout.filter(|&due| now > due + LOCAL_PAUSE_THRESHOLD) {
             // The peers' silence was this node's fault, so it must not count against them.
             self.drivers
                 .values_mut()
                 .for_each(|driver| driver.handle_local_pause(context, now - due));
             self.watchers.values_mut().for_each(|watcher| watcher.handle_local_pause(context));
+            self.prober.handle_local_pause();
         }
     }
 
@@ -272,11 +305,15 @@ impl Scheduler {
                 self.handle_node_lost(node_id);
             }
             Event::PeerSilent(node_id) => {
-                context.peers.mark_silent(node_id, context.now);
+                context.peers.exclude(node_id, context.now);
+                context.liveness.record_request(context.now, node_id);
                 self.handle_node_lost(node_id);
             }
             Event::MessageReceived { from, message } => {
-                context.peers.mark_heard(from, context.now);
+                context.peers.mark_heard(from);
+                if message.is_answer() {
+                    context.liveness.record_answer(context.now, from);
+                }
                 self.handle_message(from, message);
             }
             Event::AttemptLoaded(attempt_id) => {
@@ -310,6 +347,10 @@ impl Scheduler {
         let joined: BTreeSet<_> =
             members.iter().map(|peer| peer.id).filter(|&id| !context.peers.is_member(id)).collect();
         let departed = context.peers.set_members(members);
+        if !departed.is_empty() {
+            // An idle node has no other sign that it is isolated.
+            self.prober.mark_active(context);
+        }
         // Otherwise a new node would take a full share of its first queries, on an empty cache.
         if context.peers.is_warm(context.node_id) {
             let receivers = context.peers.list_notice_receivers(context.now).into_iter();
@@ -346,7 +387,7 @@ impl Scheduler {
         create_driver: impl FnOnce(&mut Context) -> Driver,
     ) {
         self.watchers.remove(&query_id);
-        self.prober.mark_active(&self.context);
+        self.prober.mark_active(&mut self.context);
         self.context.driver_count = self.drivers.len();
         self.drivers.entry(query_id).or_insert_with(|| create_driver(&mut self.context));
     }

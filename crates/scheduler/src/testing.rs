@@ -19,7 +19,22 @@ pub(crate) fn get_start_time() -> Instant {
 }
 
 pub(crate) fn create_peer(index: u64) -> Peer {
-    Peer { id: NodeId(index), placement_key: mix_bits(index), thread_count: 1, zone: None }
+    Peer {
+        id: NodeId(index),
+        placement_key: mix_bits(index),
+        thread_count: 1,
+        zone: None,
+        dedicated_class: None,
+    }
+}
+
+/// Returns node 1's view of the nodes 1 to `node_count`. With a `zone_count` of 0 they have no zones.
+pub(crate) fn create_peers(node_count: u64, zone_count: u64) -> Peers {
+    let create_member =
+        |index: u64| Peer { zone: index.checked_rem(zone_count), ..create_peer(index) };
+    let mut peers = Peers::new(create_member(1));
+    peers.set_members((1..=node_count).map(create_member).collect());
+    peers
 }
 
 /// Returns the context of one of the nodes 1 to `member_count`.

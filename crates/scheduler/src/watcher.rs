@@ -13,10 +13,10 @@ use crate::deadline::{check_deferred_takeover, check_takeover_deadline};
 use crate::dispatcher::{MAX_DRIVER_CRASHES, check_attributed_crashes};
 use crate::driver::{OVERDUE_DRIVER_SILENCE, STALE_DRIVER_SILENCE};
 use crate::durable::Request;
+use crate::liveness::SILENCE_TIMEOUT;
 use crate::message::{ToDriver, ToWatcher};
 
 const PING_INTERVAL: Duration = Duration::from_millis(200);
-const PING_TIMEOUT: Duration = Duration::from_secs(1);
 /// Most queries that change their driver end within this time, and need no further lookup.
 const SUCCESSOR_CHECK_DELAY: Duration = Duration::from_secs(1);
 /// Each attempt at a takeover reads the accept record, so a deferred one is not repeated sooner.
@@ -104,7 +104,7 @@ impl Watcher {
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
         let State::Pinging { driver, heard_at, pinged_at } = &mut self.state else { return };
-        if context.now >= *heard_at + PING_TIMEOUT {
+        if context.now >= *heard_at + SILENCE_TIMEOUT {
             let driver = *driver;
             self.look_up(context, Some((driver, Cause::Silent)));
         } else if self.deadline_check_at.is_some_and(|due| due <= context.now) {

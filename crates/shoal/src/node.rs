@@ -21,7 +21,7 @@ use bytesize::ByteSize;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use serde::Serialize;
 use shoal_bench::process::get_memory_bytes;
-use shoal_core::TestSwitch;
+use shoal_core::{TestSwitch, WorkloadClass};
 use shoal_node::{Mechanism, Node, NodeAddresses, NodeOptions, SchedulerOptions};
 use shoal_server::ServerOptions;
 use shoal_storage::Storage;
@@ -74,6 +74,10 @@ pub(crate) struct NodeArguments {
     /// The failure domain of this node, such as its availability zone [default: the node alone]
     #[arg(long, value_name = "NAME", value_parser = parse_zone)]
     zone: Option<String>,
+    /// The classes whose queries this node drives and computes; it forwards the others
+    #[arg(long, value_name = "CLASSES", value_delimiter = ',', action = clap::ArgAction::Set)]
+    #[arg(default_value = "dashboard,analyst")]
+    workload_classes: Vec<WorkloadClass>,
     /// TOML file with users, TLS, the peer secret and catalog credentials; required to listen beyond loopback
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
@@ -160,6 +164,7 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         peer_listen: arguments.peer_listen,
         advertise_host: arguments.advertise,
         zone: arguments.zone,
+        workload_classes: arguments.workload_classes.into_iter().collect(),
         server,
         peer_secret: config.peer_secret,
         thread_count: arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),

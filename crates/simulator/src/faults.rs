@@ -106,8 +106,13 @@ impl World {
                 }
             }
             FaultKind::Partition | FaultKind::OneWayPartition => {
+                let zone_count = self.scenario.get_zone_count() as usize;
+                let is_zonal = zone_count > 1 && self.random.random_bool(0.5);
                 let (left, right): (Vec<_>, Vec<_>) =
-                    machines.partition(|_| self.random.random_bool(0.5));
+                    machines.partition(|machine| match is_zonal {
+                        true => machine % zone_count == other_machine % zone_count,
+                        false => self.random.random_bool(0.5),
+                    });
                 for (&from, &to) in
                     left.iter().flat_map(|from| right.iter().map(move |to| (from, to)))
                 {

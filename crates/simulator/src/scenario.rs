@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
+use shoal_core::WorkloadClass;
 use shoal_ledger::MIN_RETENTION;
 use shoal_scheduler::SchedulerOptions;
 
@@ -121,6 +122,19 @@ impl Scenario {
     /// In half of the scenarios, the nodes of all machines but one start with warm caches.
     pub(crate) fn starts_warm(&self, machine: usize) -> bool {
         self.query_count.is_multiple_of(2) && machine != 2
+    }
+
+    /// With 0, the nodes have no zones.
+    pub(crate) fn get_zone_count(&self) -> u64 {
+        (self.query_count + self.faults.len()) as u64 % 4
+    }
+
+    /// In a third of the scenarios, two machines in three serve only one class.
+    pub(crate) fn get_dedicated_class(&self, machine: usize) -> Option<WorkloadClass> {
+        WorkloadClass::ALL
+            .get(machine / 2 % 3)
+            .copied()
+            .filter(|_| self.query_count.is_multiple_of(3))
     }
 
     /// In the scenarios with the most queries, admission allows the user only two at a time.

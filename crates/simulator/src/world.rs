@@ -167,7 +167,8 @@ impl World {
             id,
             placement_key: machine as u64 * 0x9e37_79b9,
             thread_count: self.random.random_range(1..=3),
-            zone: None,
+            zone: (machine as u64).checked_rem(self.scenario.get_zone_count()),
+            dedicated_class: self.scenario.get_dedicated_class(machine),
         };
         let clock_rate = 1.0 + self.scenario.max_clock_drift * self.random.random_range(-1.0..1.0);
         let options = self.scenario.create_options();

@@ -11,6 +11,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
+use arc_swap::ArcSwap;
 use bytes::Bytes;
 use shoal_catalog::FailureReporter;
 use shoal_cluster::{Cluster, ClusterEvent, Member};
@@ -22,7 +23,7 @@ use shoal_executor::Executor;
 use shoal_ledger::{Ledger, Manifest, Outcome, QueryHeader, RunningQuery};
 use shoal_monitor::History;
 use shoal_scheduler::{
-    Action, AdmissionRequest, Event, FinishedAttempt, Progress, Scheduler, SchedulerOptions,
+    Action, AdmissionRequest, Event, FinishedAttempt, Peer, Progress, Scheduler, SchedulerOptions,
     Submission,
 };
 use tokio::runtime::Handle;
@@ -43,10 +44,31 @@ const COMMAND_QUEUE_LENGTH: usize = 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct NodeState {
     pub(crate) member_count: usize,
-    /// The compute threads of all members.
-    pub(crate) thread_count: usize,
+    /// The nodes and the compute threads on which each class runs.
+    pub(crate) pool_sizes: [(usize, usize); 2],
+    /// Whether this node drives new queries of each class itself.
+    pub(crate) drives_class: [bool; 2],
     pub(crate) is_available: bool,
+    /// See [`Scheduler::has_local_fault`].
+    pub(crate) has_local_fault: bool,
     pub(crate) is_idle: bool,
+}
+
+impl NodeState {
+    fn new(scheduler: &Scheduler, member_count: usize) -> Self {
+        let measure_pool = |class| {
+            let members = scheduler.get_pool_members(class);
+            (members.len(), members.iter().map(|peer| peer.thread_count as usize).sum())
+        };
+        Self {
+            member_count,
+            pool_sizes: WorkloadClass::ALL.map(measure_pool),
+            drives_class: WorkloadClass::ALL.map(|class| scheduler.drives_class(class)),
+            is_available: scheduler.is_available(),
+            has_local_fault: scheduler.has_local_fault(),
+            is_idle: scheduler.is_idle(),
+        }
+    }
 }
 
 enum Command {
@@ -64,7 +86,10 @@ pub(crate) struct ControlHandle {
     commands: mpsc::Sender<Command>,
     /// Holds at most one event for each attempt and each [`Reservation`], which the scheduler limits.
     events: mpsc::UnboundedSender<Event>,
+    pub(crate) members: Arc<ArcSwap<Vec<Peer>>>,
     pub(crate) state: watch::Receiver<NodeState>,
+    /// Apart from `state`, whose frequent changes would wake every waiting client.
+    is_isolated: watch::Receiver<bool>,
 }
 
 impl ControlHandle {
@@ -109,6 +134,22 @@ impl ControlHandle {
             .await
     }
 
+    /// Runs a client's `request`, but fails it as soon as this node is isolated.
+    pub(crate) async fn fail_when_isolated<T>(
+        &self,
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let mut is_isolated = self.is_isolated.clone();
+        tokio::select! {
+            biased;
+            Ok(_) = is_isolated.wait_for(|&is_isolated| is_isolated) => {
+                let message = "this node has lost its peers and the store: connect to another node";
+                Err(Error::new(ErrorKind::Unavailable, message))
+            }
+            result = request => result,
+        }
+    }
+
     /// Does nothing once the loop has stopped.
     pub(crate) fn send_event(&self, event: Event) {
         let _ = self.events.send(event);
@@ -143,6 +184,7 @@ pub(crate) struct ControlLoop {
     commands: mpsc::Receiver<Command>,
     events: mpsc::UnboundedReceiver<Event>,
     state: watch::Sender<NodeState>,
+    is_isolated: watch::Sender<bool>,
     waiters: Waiters,
     /// Attempts, ledger calls and result saves. Each ends with the event that reports it.
     tasks: JoinSet<Event>,
@@ -163,17 +205,13 @@ impl ControlLoop {
         analyst_runtime: Handle,
     ) -> Self {
         let local = convert_member(&cluster.get_local_member());
-        let thread_count = local.thread_count as usize;
-        let (state, state_receiver) = watch::channel(NodeState {
-            member_count: 1,
-            thread_count,
-            is_available: true,
-            is_idle: true,
-        });
+        let scheduler = Scheduler::new(local, ENGINE_VERSION.to_owned(), options, Instant::now());
+        let (state, state_receiver) = watch::channel(NodeState::new(&scheduler, 1));
+        let is_isolated = watch::Sender::new(false);
         let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_LENGTH);
         let (event_sender, events) = mpsc::unbounded_channel();
         Self {
-            scheduler: Scheduler::new(local, ENGINE_VERSION.to_owned(), options, Instant::now()),
+            scheduler,
             cluster,
             executor,
             ledger,
@@ -185,11 +223,14 @@ impl ControlLoop {
             handle: ControlHandle {
                 commands: command_sender,
                 events: event_sender,
+                members: Arc::new(ArcSwap::from_pointee(vec![local])),
                 state: state_receiver,
+                is_isolated: is_isolated.subscribe(),
             },
             commands,
             events,
             state,
+            is_isolated,
             waiters: Waiters::new(),
             tasks: JoinSet::new(),
             attempts: HashMap::new(),
@@ -286,11 +327,10 @@ impl ControlLoop {
     }
 
     fn handle_members(&mut self, members: &[Member]) {
-        self.handle_event(Event::MembersChanged(members.iter().map(convert_member).collect()));
-        self.state.send_modify(|state| {
-            state.member_count = members.len().max(1);
-            state.thread_count = members.iter().map(|member| member.thread_count as usize).sum();
-        });
+        let peers: Vec<_> = members.iter().map(convert_member).collect();
+        self.handle.members.store(Arc::new(peers.clone()));
+        self.handle_event(Event::MembersChanged(peers));
+        self.state.send_modify(|state| state.member_count = members.len().max(1));
         metrics::gauge!("shoal_cluster_members").set(members.len() as f64);
     }
 
@@ -303,9 +343,11 @@ impl ControlLoop {
             self.scheduler.handle_event(Instant::now(), Event::SlowdownMeasured(slowdown));
         }
         self.perform_actions();
-        let (is_available, is_idle) = (self.scheduler.is_available(), self.scheduler.is_idle());
+
+        let is_isolated = self.scheduler.is_isolated();
+        self.is_isolated.send_if_modified(|it| std::mem::replace(it, is_isolated) != is_isolated);
         self.state.send_if_modified(|state| {
-            let updated = NodeState { is_available, is_idle, ..*state };
+            let updated = NodeState::new(&self.scheduler, state.member_count);
             std::mem::replace(state, updated) != updated
         });
     }

@@ -26,7 +26,7 @@ use rand::seq::IteratorRandom;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_cluster::Cluster;
-use shoal_core::{Error, ErrorKind, NodeId, QueryId, Result};
+use shoal_core::{Error, ErrorKind, NodeId, QueryId, Result, WorkloadClass};
 use shoal_ledger::{Ledger, Manifest, QueryHeader, ResultFile, report_unknown_query};
 use shoal_scheduler::{Event, Progress};
 use shoal_server::{QueryRequest, Users};
@@ -65,6 +65,7 @@ enum Request {
     ReadResultFile(ResultFile),
     FenceResult(QueryId),
     ProbeAccess { url: String, table_name: Option<String> },
+    ProbeLedger,
 }
 
 /// A [`QueryRequest`] without the user's grants, which the receiver looks up for itself.
@@ -138,11 +139,12 @@ impl Forwarder {
     }
 
     /// Returns the peer that should run a new query, or `None` if this node must.
-    async fn choose_substitute(&self) -> Option<NodeId> {
-        if self.is_available() {
+    async fn choose_substitute(&self, class: WorkloadClass) -> Option<NodeId> {
+        if self.control.state.borrow().drives_class[class as usize] {
             return None;
         }
-        self.find_substitute().await
+        let key = rand::random();
+        self.control.inspect_scheduler(move |it| it.choose_driver(class, key)).await.ok()?
     }
 
     async fn has_store_fault(&self) -> bool {
@@ -246,10 +248,19 @@ impl Forwarder {
         self.read_ledger(local_read, &Request::FindQuery(query_id), EncodedProgress::decode).await
     }
 
-    /// Returns the outcomes of some peers' repetitions of `read`. Those that have withdrawn are asked too.
+    /// Returns the outcomes of some peers' repetitions of `read`.
     pub(crate) async fn probe_at_peers(&self, read: &FailedRead) -> Vec<Result<()>> {
         let table_name = read.table_name.as_deref().map(String::from);
-        let request = Request::ProbeAccess { url: read.url.clone(), table_name };
+        self.send_probes(Request::ProbeAccess { url: read.url.clone(), table_name }).await
+    }
+
+    /// Returns the outcomes of some peers' test writes to the ledger.
+    pub(crate) async fn probe_ledger_at_peers(&self) -> Vec<Result<()>> {
+        self.send_probes(Request::ProbeLedger).await
+    }
+
+    /// Peers that have withdrawn are asked too.
+    async fn send_probes(&self, request: Request) -> Vec<Result<()>> {
         let local_id = self.cluster.get_local_member().id;
         let members = self.cluster.list_members();
         let peers = members.iter().map(|member| member.id).filter(|&id| id != local_id);
@@ -317,7 +328,11 @@ impl NodeService {
     /// Submits a query at a peer if this node is unavailable, and here if that peer fails or is late.
     pub(crate) async fn submit_or_forward(&self, request: QueryRequest) -> Result<Progress> {
         let query_log_days = self.query_log_days;
-        let substitute = match self.forwarder.choose_substitute().await {
+        let substitute = match self
+            .forwarder
+            .choose_substitute(request.session.get_workload_class())
+            .await
+        {
             Some(substitute) => substitute,
             None => tokio::select! {
                 preparation = self.prepare_submission(request.clone(), None, query_log_days) => {
@@ -423,6 +438,7 @@ impl NodeService {
                 encode_value(&self.ledger.read_result_file(&file).await?)
             }
             Request::FenceResult(query_id) => encode_value(&self.ledger.fence_result(query_id)),
+            Request::ProbeLedger => encode_value(&self.store_access.probe_ledger_briefly().await),
             Request::ProbeAccess { url, table_name } => encode_value(
                 &self.storage.for_table(table_name.map(Arc::from)).probe_access(&url).await,
             ),

@@ -9,10 +9,15 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::NodeOptions;
 
 const ZONE_LABEL: &str = "zone";
+/// Absent if the node serves both classes.
+const CLASS_LABEL: &str = "class";
 
 /// Returns this node's [`Member::metadata`].
 pub(crate) fn encode_labels(options: &NodeOptions) -> BTreeMap<String, String> {
-    options.zone.iter().map(|zone| (ZONE_LABEL.to_owned(), zone.clone())).collect()
+    let classes = &options.workload_classes;
+    let class = classes.first().filter(|_| classes.len() == 1).map(ToString::to_string);
+    let labels = [(ZONE_LABEL, options.zone.clone()), (CLASS_LABEL, class)];
+    labels.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))).collect()
 }
 
 pub(crate) fn convert_member(member: &Member) -> Peer {
@@ -21,5 +26,6 @@ pub(crate) fn convert_member(member: &Member) -> Peer {
         placement_key: xxh3_64(member.address.to_string().as_bytes()),
         thread_count: member.thread_count,
         zone: member.metadata.get(ZONE_LABEL).map(|name| xxh3_64(name.as_bytes())),
+        dedicated_class: member.metadata.get(CLASS_LABEL).and_then(|name| name.parse().ok()),
     }
 }

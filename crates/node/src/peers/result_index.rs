@@ -5,8 +5,9 @@ use std::sync::Weak;
 use async_trait::async_trait;
 use bytes::Bytes;
 use shoal_cluster::Cluster;
-use shoal_core::{NodeId, Result};
+use shoal_core::{NodeId, Result, WorkloadClass};
 use shoal_executor::{IndexPeers, ResultIndex};
+use shoal_scheduler::Peer;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::control::ControlHandle;
@@ -21,11 +22,20 @@ pub(crate) struct IndexClient {
 
 #[async_trait]
 impl IndexPeers for IndexClient {
-    /// They are the top two members by rendezvous hash.
+    /// They are the top two of the dashboards' pool by rendezvous hash, in different zones if possible.
     fn list_index_nodes(&self, index_key: u128) -> Vec<NodeId> {
-        let mut node_ids = Vec::from_iter(self.cluster.list_members().iter().map(|it| it.id));
-        node_ids.sort_by_cached_key(|id| xxh3_64_with_seed(&index_key.to_le_bytes(), id.0));
-        node_ids.iter().rev().take(2).copied().collect()
+        let peers = self.control.members.load();
+        let find_top = |first: Option<&Peer>| {
+            peers.iter().filter(|&peer| Some(peer) != first).max_by_key(|peer| {
+                (
+                    peer.serves_class(WorkloadClass::Dashboard),
+                    first.is_some_and(|first| first.zone != peer.zone),
+                    xxh3_64_with_seed(&index_key.to_le_bytes(), peer.id.0),
+                )
+            })
+        };
+        let first = find_top(None);
+        first.into_iter().chain(find_top(first)).map(|peer| peer.id).collect()
     }
 
     async fn is_eligible(&self, node_id: NodeId) -> bool {

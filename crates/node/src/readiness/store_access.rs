@@ -1,18 +1,21 @@
 //! Withdraws a node that the store treats worse than its peers, while the store still answers it.
 //!
 //! No error of the store tells whether it is a file's or this node's, so peers are asked to read the
-//! same URL. A file that most nodes cannot read withdraws none.
+//! same URL. A file that most nodes cannot read withdraws none. A node whose ledger writes fail always
+//! withdraws, but fails readiness only if those of its peers succeed.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_ledger::Ledger;
 use shoal_scheduler::Event;
-use shoal_storage::{FailedRead, Storage};
-use tokio::sync::{Mutex, watch};
-use tokio::time::sleep;
+use shoal_storage::{FailedRead, PROBE_TIMEOUT, Storage};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 use crate::control::ControlHandle;
 use crate::forwarding::queries::Forwarder;
@@ -24,16 +27,19 @@ pub(crate) struct StoreAccessChecker {
     ledger: Arc<Ledger>,
     forwarder: Arc<Forwarder>,
     control: ControlHandle,
-    /// It is held while peers are probed.
     state: Mutex<State>,
-    /// Whether [`State::fault`] is [`AccessFault::UnreadableUrl`].
-    has_table_fault: AtomicBool,
 }
+
+/// Yields the examined read with this node's error, if most peers fare better.
+type ReadCheck = Shared<BoxFuture<'static, Option<(FailedRead, Error)>>>;
 
 struct State {
     failures: watch::Receiver<FailedRead>,
-    /// The failed read that is being examined. It remains if that check is dropped.
-    unchecked_read: Option<FailedRead>,
+    /// All callers share it, so that none waits for more than one round of probes.
+    running_check: Option<ReadCheck>,
+    ledger_comparison: Option<Shared<BoxFuture<'static, ()>>>,
+    /// Whether the ledger fails this node's writes and not those of most peers.
+    is_ledger_fault_local: bool,
     /// Why the node has withdrawn, if it has.
     fault: Option<AccessFault>,
 }
@@ -52,13 +58,52 @@ impl StoreAccessChecker {
         forwarder: Arc<Forwarder>,
         control: ControlHandle,
     ) -> Self {
-        let state = State { failures: storage.watch_failures(), unchecked_read: None, fault: None };
-        let has_table_fault = AtomicBool::new(false);
-        Self { storage, ledger, forwarder, control, state: state.into(), has_table_fault }
+        let state = State {
+            failures: storage.watch_failures(),
+            running_check: None,
+            ledger_comparison: None,
+            is_ledger_fault_local: false,
+            fault: None,
+        };
+
+        Self { storage, ledger, forwarder, control, state: state.into() }
     }
 
     /// Runs for as long as the node does.
     pub(crate) async fn run_checks(self: Arc<Self>) {
+        tokio::join!(self.maintain_withdrawal(), self.locate_ledger_faults());
+    }
+
+    async fn locate_ledger_faults(self: &Arc<Self>) {
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            let has_fault = self.control.inspect_scheduler(|it| it.has_store_fault()).await;
+            if has_fault == Ok(true) && !self.has_table_fault() {
+                self.compare_ledger_access().await;
+            } else {
+                let mut state = self.state.lock();
+                state.is_ledger_fault_local &= state.fault.is_some();
+            }
+        }
+    }
+
+    /// Updates [`State::is_ledger_fault_local`]. Concurrent callers share one round of probes.
+    fn compare_ledger_access(self: &Arc<Self>) -> Shared<BoxFuture<'static, ()>> {
+        let checker = Arc::clone(self);
+        let comparison = async move {
+            let is_local = has_majority_above(&checker.forwarder.probe_ledger_at_peers().await, 0)
+                && checker.probe_ledger_briefly().await.is_err();
+            let mut state = checker.state.lock();
+            (state.is_ledger_fault_local, state.ledger_comparison) = (is_local, None);
+        };
+        self.state
+            .lock()
+            .ledger_comparison
+            .get_or_insert_with(|| comparison.boxed().shared())
+            .clone()
+    }
+
+    async fn maintain_withdrawal(self: &Arc<Self>) {
         loop {
             sleep(CHECK_INTERVAL).await;
             if let Some(error) = self.ledger.take_commit_error()
@@ -66,7 +111,7 @@ impl StoreAccessChecker {
             {
                 _ = self.observe_ledger::<()>(Err(error)).await;
             }
-            let fault = self.state.lock().await.fault.clone();
+            let fault = self.state.lock().fault.clone();
             let has_recovered = match &fault {
                 None => false,
                 Some(AccessFault::UnreadableUrl(read)) => {
@@ -76,9 +121,8 @@ impl StoreAccessChecker {
             };
             if has_recovered {
                 tracing::info!("this node has the same access to the store as its peers again");
-                let mut state = self.state.lock().await;
+                let mut state = self.state.lock();
                 state.fault = None;
-                self.has_table_fault.store(false, Ordering::Relaxed);
                 self.control.send_event(Event::StoreAccessChanged(true));
             }
             self.check_access().await;
@@ -86,33 +130,46 @@ impl StoreAccessChecker {
     }
 
     /// Examines the latest failed read, if it is new. Returns false while the node is withdrawn.
-    pub(crate) async fn check_access(&self) -> bool {
-        if self.has_table_fault() {
-            return false;
-        }
-        let mut state = self.state.lock().await;
-        if state.fault.is_none() && state.failures.has_changed().unwrap_or(false) {
-            let read = state.failures.borrow_and_update().clone();
-            state.unchecked_read = Some(read);
-        }
-        if let Some(read) = state.unchecked_read.clone() {
-            if let Some(error) = self.find_local_error(&read).await {
+    pub(crate) async fn check_access(self: &Arc<Self>) -> bool {
+        if let Some(check) = self.join_read_check() {
+            let fault = check.clone().await;
+            let mut state = self.state.lock();
+            if state.running_check.take_if(|running| running.ptr_eq(&check)).is_some()
+                && let Some((read, error)) = fault
+            {
                 self.withdraw_node(&mut state, AccessFault::UnreadableUrl(read), &error);
             }
-            state.unchecked_read = None;
         }
-        state.fault.is_none()
+        self.state.lock().fault.is_none()
+    }
+
+    fn join_read_check(self: &Arc<Self>) -> Option<ReadCheck> {
+        let mut state = self.state.lock();
+        if state.running_check.is_none()
+            && state.fault.is_none()
+            && state.failures.has_changed().unwrap_or(false)
+        {
+            let (checker, read) = (Arc::clone(self), state.failures.borrow_and_update().clone());
+            let check = async move { checker.find_local_error(&read).await.map(|it| (read, it)) };
+            state.running_check = Some(check.boxed().shared());
+        }
+        state.running_check.clone()
+    }
+
+    /// Returns whether the store is known to treat this node worse than its peers.
+    pub(crate) fn has_local_fault(&self) -> bool {
+        self.has_table_fault() || self.state.lock().is_ledger_fault_local
     }
 
     /// Returns whether this node has withdrawn because of a table's file.
     pub(crate) fn has_table_fault(&self) -> bool {
-        self.has_table_fault.load(Ordering::Relaxed)
+        matches!(self.state.lock().fault, Some(AccessFault::UnreadableUrl(_)))
     }
 
     /// Returns the `result` of a read of the catalog. If it `is_empty` or failed, and this node has
     /// withdrawn because of a table's file, it returns a transient error, since peers see more.
     pub(crate) async fn observe_catalog<T>(
-        &self,
+        self: &Arc<Self>,
         result: Result<T>,
         is_empty: impl FnOnce(&T) -> bool,
     ) -> Result<T> {
@@ -133,27 +190,32 @@ impl StoreAccessChecker {
 
     /// Returns the `result` of calls to the ledger, after withdrawing the node if they were refused
     /// or failed. A full store fails every node's writes, and its results remain readable.
-    pub(crate) async fn observe_ledger<T>(&self, result: Result<T>) -> Result<T> {
+    pub(crate) async fn observe_ledger<T>(self: &Arc<Self>, result: Result<T>) -> Result<T> {
         if let Err(error) = &result
             && matches!(error.kind, ErrorKind::PermissionDenied | ErrorKind::Unavailable)
             && !self.ledger.is_store_full()
         {
-            self.withdraw_node(
-                &mut *self.state.lock().await,
-                AccessFault::RefusedLedgerWrite,
-                error,
-            );
+            let is_withdrawn = self.state.lock().fault.is_some();
+            if !is_withdrawn {
+                self.compare_ledger_access().await;
+            }
+            self.withdraw_node(&mut self.state.lock(), AccessFault::RefusedLedgerWrite, error);
         }
         result
     }
 
     fn withdraw_node(&self, state: &mut State, fault: AccessFault, error: &Error) {
-        let is_table_fault = matches!(fault, AccessFault::UnreadableUrl(_));
-        self.has_table_fault.store(is_table_fault, Ordering::Relaxed);
         if state.fault.replace(fault).is_none() {
             tracing::warn!(%error, "this node takes no work until it no longer gets this error");
             self.control.send_event(Event::StoreAccessChanged(false));
         }
+    }
+
+    /// Tests the writes of a query, without waiting for all their retries.
+    pub(crate) async fn probe_ledger_briefly(&self) -> Result<()> {
+        let outcome = timeout(PROBE_TIMEOUT, self.probe_ledger_write()).await;
+        outcome
+            .map_err(|_| Error::new(ErrorKind::Unavailable, "a write to the ledger timed out"))?
     }
 
     async fn probe_ledger_write(&self) -> Result<()> {
@@ -167,11 +229,8 @@ impl StoreAccessChecker {
     /// object that has just been created makes no difference.
     async fn find_local_error(&self, read: &FailedRead) -> Option<Error> {
         let peer_outcomes = self.forwarder.probe_at_peers(read).await;
-        let has_majority_above = |rank| {
-            2 * peer_outcomes.iter().filter(|it| rank_outcome(it) > rank).count()
-                > peer_outcomes.len()
-        };
-        if !has_majority_above(0) {
+
+        if !has_majority_above(&peer_outcomes, 0) {
             return None;
         }
         let storage = self.storage.for_table(read.table_name.clone());
@@ -180,7 +239,7 @@ impl StoreAccessChecker {
             Err(error) if error.kind.is_transient() => storage.probe_access(&read.url).await,
             outcome => outcome,
         };
-        let is_worse = has_majority_above(rank_outcome(&outcome));
+        let is_worse = has_majority_above(&peer_outcomes, rank_outcome(&outcome));
         outcome.err().filter(|_| is_worse)
     }
 }
@@ -188,6 +247,10 @@ impl StoreAccessChecker {
 /// The tables of a warehouse whose mount is missing are undefined.
 pub(crate) fn may_be_local_fault(error: &Error) -> bool {
     error.kind.may_be_node_local() || error.kind == ErrorKind::UndefinedTable
+}
+
+fn has_majority_above(outcomes: &[Result<()>], rank: u8) -> bool {
+    2 * outcomes.iter().filter(|it| rank_outcome(it) > rank).count() > outcomes.len()
 }
 
 /// A listing's directory and a probed name have no object, so "missing" can be a healthy answer.

@@ -26,7 +26,7 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::ENGINE_VERSION;
-use crate::control::{ControlHandle, NodeState, report_shutdown};
+use crate::control::{ControlHandle, report_shutdown};
 use crate::forwarding::queries::Forwarder;
 use crate::memory::guard::is_memory_short;
 use crate::memory::plans::{PlanMemory, PlanningAccount};
@@ -101,8 +101,11 @@ impl QueryService for NodeService {
     }
 
     async fn get_status(&self, user: &str, query_id: QueryId) -> Result<QueryStatus> {
-        self.owners.check_owner(&self.forwarder, user, query_id).await?;
-        Ok(self.describe_progress(user, &self.forwarder.find_query(query_id).await?))
+        let request = async {
+            self.owners.check_owner(&self.forwarder, user, query_id).await?;
+            Ok(self.describe_progress(user, &self.forwarder.find_query(query_id).await?))
+        };
+        self.control.fail_when_isolated(request).await
     }
 
     async fn wait_for_result(&self, user: &str, query_id: QueryId) -> Result<QueryResult> {
@@ -114,7 +117,8 @@ impl QueryService for NodeService {
             }
         };
         let expiry = self.drain_expiry.clone();
-        let result = expiry.run_until_cancelled(self.open_result(user, query_id)).await;
+        let result = self.control.fail_when_isolated(self.open_result(user, query_id));
+        let result = expiry.run_until_cancelled(result).await;
         let result = result.unwrap_or_else(|| Err(report_drain_expiry(query_id)));
         let QueryResult { schema, batches } = result.inspect_err(&record_error)??;
         let batches = batches.map(move |batch| {
@@ -124,9 +128,12 @@ impl QueryService for NodeService {
     }
 
     async fn cancel(&self, user: &str, query_id: QueryId) -> Result<QueryStatus> {
-        self.owners.check_owner(&self.forwarder, user, query_id).await?;
-        let manifest = self.forwarder.cancel_query(query_id).await?;
-        Ok(self.describe_manifest(user, &manifest))
+        let request = async {
+            self.owners.check_owner(&self.forwarder, user, query_id).await?;
+            let manifest = self.forwarder.cancel_query(query_id).await?;
+            Ok(self.describe_manifest(user, &manifest))
+        };
+        self.control.fail_when_isolated(request).await
     }
 
     fn record_rejection(&self, session: &Session, sql: &str, error: &Error) {
@@ -166,7 +173,7 @@ impl QueryService for NodeService {
     }
 
     fn is_ready(&self) -> bool {
-        self.control.state.borrow().is_available
+        !self.control.state.borrow().has_local_fault && !self.store_access.has_local_fault()
     }
 
     fn render_metrics(&self) -> String {
@@ -225,7 +232,7 @@ impl NodeService {
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let (sql, start) = (query.get_text(), Instant::now());
-        work.await.inspect_err(|error| {
+        self.control.fail_when_isolated(work).await.inspect_err(|error| {
             self.rejections.record_statement_error(session, sql, start.elapsed(), error);
         })
     }
@@ -312,9 +319,10 @@ impl NodeService {
     }
 
     fn create_split_options(&self, request: &QueryRequest) -> SplitOptions {
-        let NodeState { member_count, thread_count, .. } = *self.control.state.borrow();
+        let class = request.session.get_workload_class();
+        let (node_count, thread_count) = self.control.state.borrow().pool_sizes[class as usize];
         SplitOptions {
-            node_count: member_count,
+            node_count,
             thread_count,
             is_fragment_cache_enabled: request.session.is_fragment_cache_enabled(),
             ..self.split_options

@@ -40,7 +40,7 @@ pub(crate) fn check_admission(
 ) -> Result<()> {
     let mut result = check_user_limit(context, queues, &request.user);
     if result.is_ok() && context.options.is_enabled(Mechanism::Admission) {
-        let group = context.peers.get_eligible(context.peers.get_local_group());
+        let group = context.peers.get_eligible(context.peers.get_local_group(request.class));
         let seconds = work
             .map(|work| context.costs.estimate_query_seconds(work) / count_threads(group) as f64);
         let [dashboards, analysts] = queues;

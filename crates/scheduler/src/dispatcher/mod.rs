@@ -5,7 +5,7 @@
 
 mod claims;
 mod crashes;
-mod liveness;
+mod holders;
 mod reports;
 #[cfg(test)]
 mod tests;
@@ -21,7 +21,7 @@ use shoal_ledger::QueryHeader;
 pub(crate) use self::crashes::{
     MAX_DRIVER_CRASHES, QUARANTINE_CRASH_COUNT, check_attributed_crashes,
 };
-use self::liveness::Liveness;
+use self::holders::Holders;
 use self::reports::FailureCounts;
 use crate::context::Context;
 use crate::costs::{CostReport, compute_yield_seconds};
@@ -31,7 +31,7 @@ use crate::peers::count_threads;
 use crate::policy::{Policy, Relocations};
 
 /// Late work is looked for at an interval that grows with the time since the last progress.
-const MIN_TICK_INTERVAL: Duration = Duration::from_millis(10);
+pub(crate) const MIN_TICK_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// The most output that a query's workers send to its driver with their reports. More would be
 /// merged on several nodes, and so travel twice.
@@ -56,7 +56,7 @@ pub(crate) struct Dispatcher {
     open_offers: BTreeMap<NodeId, (OfferKind, Instant)>,
     /// The index, among the eligible nodes, of the next one to get an [`OfferKind::IfIdle`].
     idle_offer_cursor: usize,
-    liveness: Liveness,
+    holders: Holders,
     failure_counts: FailureCounts,
     failure: Option<Error>,
     warm_up_requesters: BTreeSet<NodeId>,
@@ -77,7 +77,7 @@ impl Dispatcher {
             workers: BTreeSet::new(),
             open_offers: BTreeMap::new(),
             idle_offer_cursor: header.query_id.0 as u16 as usize,
-            liveness: Liveness::default(),
+            holders: Holders::default(),
             failure_counts: FailureCounts::default(),
             failure: None,
             warm_up_requesters: BTreeSet::new(),
@@ -176,7 +176,6 @@ impl Dispatcher {
             Some(now + (stalled_for / 8).clamp(MIN_TICK_INTERVAL, MAX_TICK_INTERVAL));
         // After a pause of this process, the answers may be waiting in its sockets.
         if now < due + MIN_TICK_INTERVAL {
-            self.suspect_silent_workers(context);
             self.replace_silent_holders(context);
         }
         self.ping_holders(context);
@@ -210,7 +209,9 @@ impl Dispatcher {
         self.add_workers(context, receivers.iter().copied());
         for &worker in receivers {
             if !self.answer_standing_claim(context, worker) {
-                self.liveness.record_offer(context, worker);
+                if worker != context.node_id {
+                    context.liveness.record_request(context.now, worker);
+                }
                 self.send_offer(context, worker, OfferKind::Preferred);
             }
         }

@@ -213,7 +213,7 @@ fn waiting_consumer_restarts_only_if_its_holder_is_silent() {
                 vec![Renewal { attempt_id, is_loading: true, is_blocked: false }],
             );
             if !is_silent {
-                dispatcher.mark_heard(context.now, holder);
+                dispatcher.mark_heard(holder);
             }
             dispatcher.handle_timeout(context);
         }

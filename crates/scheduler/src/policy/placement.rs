@@ -11,7 +11,7 @@ use super::{MIN_BATCH_TIME, NODES_PER_COLD_NODE, Policy};
 use crate::context::Context;
 use crate::costs::{list_scan_tasks, measure_task};
 use crate::lease_table::{Lease, LeaseTable};
-use crate::peers::{Group, count_threads, find_highest};
+use crate::peers::{Group, find_highest};
 use crate::{Mechanism, Peer};
 
 /// A stage of buckets gets one more node for each this much of compute time.
@@ -273,6 +273,7 @@ impl Policy {
         let is_usable = |id: &NodeId| !self.exhausted_workers.contains(id) && Some(*id) != excluded;
         if (width <= 1 || stage.queues.costs.len() == 1)
             && context.peers.is_eligible(driver)
+            && context.peers.is_in_pool(self.class)
             && is_usable(&driver)
             && (width <= 1 || self.slowdowns.get_factor(driver) == 1.0)
         {
@@ -309,7 +310,7 @@ impl Policy {
 /// Returns the nodes that will scan for a query.
 pub(super) fn choose_group(context: &Context, graph: &QueryGraph, class: WorkloadClass) -> Group {
     if !context.options.is_enabled(Mechanism::Grouping) {
-        return Group::CLUSTER;
+        return Group::cover_pool(class);
     }
     let total_bytes: u64 = list_scan_tasks(graph).map(measure_task).sum();
     let mut required_thread_count = total_bytes.div_ceil(MAX_BYTES_PER_THREAD);
@@ -319,12 +320,17 @@ pub(super) fn choose_group(context: &Context, graph: &QueryGraph, class: Workloa
         required_thread_count = required_thread_count.min(for_tasks);
     }
     let distance = context.driver_count / QUERIES_PER_GROUP;
-    let smallest = context.peers.get_local_group().advance(distance as u64);
+    let smallest = context.peers.get_distant_group(class, distance as u64);
     // A change of width moves tasks to cold nodes, so it depends on neither chance nor avoidance.
-    let thread_count = count_threads(context.peers.get_members(Group::CLUSTER));
-    let is_sufficient = |group: &Group| required_thread_count <= group.compute_share(thread_count);
-    let mut groups = std::iter::successors(Some(smallest), |group| group.widen());
-    groups.find(is_sufficient).unwrap_or(Group::CLUSTER)
+    let cpu_seconds = context.costs.estimate_query_seconds(graph.into());
+    let is_sufficient = |&group: &Group| {
+        let thread_count = context.peers.count_mean_threads(group);
+        // Traffic between zones is charged for, so only a long query causes it.
+        let objective_seconds = context.options.dashboard_latency_objective.as_secs_f64();
+        required_thread_count <= thread_count
+            || group.is_whole_zone() && cpu_seconds < objective_seconds * thread_count as f64
+    };
+    smallest.list_enclosing().find(is_sufficient).unwrap_or(Group::cover_pool(class))
 }
 
 #[cfg(test)]
@@ -352,7 +358,7 @@ mod tests {
             is_deterministic: true,
         };
         let graph = QueryGraph { stages: vec![stage], result_schema: Bytes::new() };
-        choose_group(&context, &graph, class).compute_share(400)
+        context.peers.count_mean_threads(choose_group(&context, &graph, class))
     }
 
     #[test]

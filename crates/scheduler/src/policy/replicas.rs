@@ -1,7 +1,8 @@
 //! The two replicas of each task of a scan, and the choice between them.
 //!
-//! They are the top two by rendezvous hash among all members of the group, excluded ones included.
-//! So every driver uses the same two nodes for a file range, and only those need to cache it.
+//! They are the top two by rendezvous hash among all members of the group, excluded ones included,
+//! and in different zones if the group has several. So every driver uses the same two nodes for a
+//! file range, and only those need to cache it.
 
 use shoal_core::{NodeId, ScanTask, TaskIndex};
 
@@ -143,16 +144,18 @@ pub(super) fn derive_slot_key(locality_key: u64) -> u64 {
     mix_bits(locality_key % SLOT_COUNT)
 }
 
-/// Returns the indexes of the two members with the highest scores for `key`.
+/// Returns the index of the member with the highest score for `key`, and the same among the members
+/// outside its failure domain.
 fn find_top_two(members: &[Peer], key: u64) -> [u32; 2] {
-    let mut top = [(0, 0); 2];
-    for (index, peer) in (0..).zip(members) {
-        let entry = (compute_score(peer, key), index);
-        if entry > top[1] {
-            top = [top[0].max(entry), top[0].min(entry)];
-        }
-    }
-    top.map(|(_, index)| index)
+    let has_zones = members.iter().any(|peer| peer.zone != members[0].zone);
+    let get_domain = |it: &Peer| if has_zones { it.get_failure_domain() } else { it.id.0 };
+    let find_top = |excluded_domain| {
+        let candidates =
+            (0..).zip(members).filter(|(_, it)| Some(get_domain(it)) != excluded_domain);
+        candidates.max_by_key(|(_, peer)| compute_score(peer, key))
+    };
+    let (first, peer) = find_top(None).expect("a group is never empty");
+    [first, find_top(Some(get_domain(peer))).map_or(first, |(index, _)| index)]
 }
 
 #[cfg(test)]
@@ -206,6 +209,21 @@ mod tests {
         assert!(measure_imbalance(&place_tasks(&create_replicas(0..520, false), 0, false)) > 1.5);
         let imbalance = measure_imbalance(&place_tasks(&create_replicas(0..520, true), 0, false));
         assert!(imbalance < 1.12, "{imbalance}");
+    }
+
+    #[test]
+    fn replicas_are_distinct_nodes_and_span_zones() {
+        for zone_count in 1..=3 {
+            let create_member =
+                |index| Peer { zone: Some(index % zone_count), ..create_peer(index) };
+            let members: Vec<_> = (0..12).map(create_member).collect();
+            for key in 0..200 {
+                let [first, second] =
+                    find_top_two(&members, mix_bits(key)).map(|it| members[it as usize]);
+                assert_ne!(first.id, second.id);
+                assert_eq!(first.zone == second.zone, zone_count == 1);
+            }
+        }
     }
 
     #[test]

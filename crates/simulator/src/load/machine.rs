@@ -85,7 +85,7 @@ impl Machine {
     pub(super) fn has_clients(&self) -> bool {
         match self.zone_fault {
             Some(ZoneFault::Silent) => false,
-            Some(ZoneFault::Isolated) => self.node.scheduler.is_available(),
+            Some(ZoneFault::Isolated) => !self.node.scheduler.has_local_fault(),
             _ => true,
         }
     }

@@ -38,6 +38,9 @@ pub struct LoadOptions {
     /// The fault of the first zone. The queries that are sent to it are not measured
     #[arg(long, value_enum, requires = "zones")]
     pub zone_fault: Option<ZoneFault>,
+    /// Dedicates this many nodes to analysts, and the others to dashboards
+    #[arg(long)]
+    pub analyst_nodes: Option<usize>,
     /// The compute threads of each node
     #[arg(long, default_value_t = 4)]
     pub threads: u32,

@@ -24,7 +24,7 @@ pub struct LoadReport {
     /// The bytes between nodes.
     pub(super) peer_bytes: u64,
     pub(super) cross_zone_bytes: u64,
-    /// The time from the start of the measurement until the last isolated node became unavailable.
+    /// The time from the start of the measurement until the last node found itself isolated.
     pub(super) last_withdrawal_after: Duration,
     pub(super) failed_count: usize,
     /// The warm compute time of the queries that finished before the arrivals ended.

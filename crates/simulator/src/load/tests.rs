@@ -76,3 +76,33 @@ fn heavy_panel_that_meets_the_objective_is_not_refused() {
     assert_eq!(report.refused_dashboard_count, 0, "{report}");
     assert!(report.compute_dashboard_p99() < OBJECTIVE, "{report}");
 }
+
+#[test]
+fn silent_or_slow_zone_delays_the_others_no_more_than_a_dead_one() {
+    let measure_p99 = |fault: &str| {
+        let options = "--nodes 12 --zones 3 --warm-up 20 --duration 8 --load 0.3";
+        let report = run_arguments(&format!("{options} --zone-fault {fault}"));
+        assert_eq!(report.failed_count, 0, "{fault}: {report}");
+        report.compute_dashboard_p99()
+    };
+    let limit = measure_p99("killed").mul_f64(1.15).min(OBJECTIVE);
+    for fault in ["silent", "inbound", "outbound", "slow", "slow --slow-kind peer-link"] {
+        let p99 = measure_p99(fault);
+        assert!(p99 < limit, "{fault}: {p99:?} against {limit:?}");
+    }
+}
+
+#[test]
+fn zone_without_peers_and_store_withdraws_within_two_seconds() {
+    let report =
+        run_arguments("--nodes 6 --zones 3 --warm-up 5 --duration 15 --zone-fault isolated");
+    assert!((1..2000).contains(&report.last_withdrawal_after.as_millis()), "{report}");
+}
+
+#[test]
+fn large_cluster_keeps_its_traffic_within_zones() {
+    let report = run_arguments(
+        "--nodes 128 --zones 3 --workload large-files --warm-up 5 --duration 2 --load 0.2",
+    );
+    assert!(report.compute_cross_zone_share() < 0.1, "{report}");
+}

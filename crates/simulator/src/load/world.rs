@@ -154,6 +154,10 @@ impl LoadWorld {
             placement_key: xxh3_64_with_seed(&machine.to_le_bytes(), self.options.seed),
             thread_count: self.options.threads,
             zone: (!self.options.hide_zones).then_some((machine % self.options.zones) as u64),
+            dedicated_class: self
+                .options
+                .analyst_nodes
+                .map(|count| WorkloadClass::ALL[usize::from(machine < count)]),
         };
         let disabled_mechanisms = self.options.disable.iter().copied().collect();
         let options = SchedulerOptions { disabled_mechanisms, ..Default::default() };
@@ -257,9 +261,9 @@ impl LoadWorld {
     fn connect_client(&mut self, mut client: Client) {
         let (now, query_id) = (self.get_now(), QueryId(self.random.random()));
         let scheduler = &self.get_machine(client.node_id).node.scheduler;
-        if !scheduler.is_available() {
-            client.node_id = scheduler.find_substitute(query_id.0 as u64).unwrap_or(client.node_id);
-        }
+        let driver = scheduler.choose_driver(client.query.class, query_id.0 as u64);
+        client.node_id =
+            driver.filter(|&it| !self.is_link_cut(client.node_id, it)).unwrap_or(client.node_id);
         let catalog_latency = draw_log_millis(&mut self.random, 15.0, 50.0);
         let machine = self.get_machine(client.node_id);
         let pinned_at = now + catalog_latency + 2 * machine.get_link_delay(SlowKind::StoreLink);
@@ -270,6 +274,7 @@ impl LoadWorld {
             Ok(()) => {
                 self.clients.insert(query_id, client);
                 self.schedule_step(node_id, pinned_at, NodeStep::Plan(query_id));
+                self.perform_actions(node_id);
             }
             Err(_) => self.record_refusal(&client),
         }
@@ -382,13 +387,10 @@ impl LoadWorld {
     pub(super) fn handle_event(&mut self, node_id: NodeId, event: Event) {
         let now = self.get_now();
         let node = &mut self.get_machine(node_id).node;
-        let (was_slow, was_available) = (node.scheduler.is_slow(), node.scheduler.is_available());
+        let (was_slow, was_isolated) = (node.scheduler.is_slow(), node.scheduler.is_isolated());
         node.scheduler.handle_event(node.read_clock(now), event);
         let has_turned_slow = node.scheduler.is_slow() && !was_slow;
-        if was_available
-            && !node.scheduler.is_available()
-            && !self.machines[&node_id].can_reach_store()
-        {
+        if node.scheduler.is_isolated() && !was_isolated {
             self.report.last_withdrawal_after = self.get_measured_time();
         }
         self.report.slow_verdict_count += usize::from(has_turned_slow);
