@@ -52,7 +52,7 @@ def run_series(
             f"{_name_trial(trial)}: the ledger keeps result files of the failed query {query_id}"
             for trial in series.trials
             for query_id in trial.failed_query_ids
-            if any(cluster.ledger_directory.glob(f"results/*/{query_id}/*.arrows"))
+            if any(cluster.ledger_directory.glob(f"files/*/{query_id}.*"))
         )
         return series
 

@@ -91,11 +91,11 @@ def _run_pooled_client(
 
 
 def record_careless_queries(cluster: Cluster, recorder: Recorder, output_directory: Path) -> None:
-    results_directory = get_object_path(output_directory, f"{LEDGER_URL}/results")
-    earlier_paths = set(results_directory.rglob("*.arrows"))
+    results_directory = get_object_path(output_directory, f"{LEDGER_URL}/files")
+    earlier_paths = set(results_directory.rglob("*.arrows.zst"))
 
     def list_new_files() -> list[str]:
-        return [path.name for path in set(results_directory.rglob("*.arrows")) - earlier_paths]
+        return [path.name for path in set(results_directory.rglob("*.arrows.zst")) - earlier_paths]
 
     for seed, (sql, expected_error_code) in enumerate(CARELESS_QUERIES):
         error_code = None

@@ -51,7 +51,7 @@ def measure_cell(case: Case, client: str, warehouse: Path, options: argparse.Nam
             if row_count != case.expected_row_count:
                 raise RuntimeError(f"{case.name}: {row_count} rows, not {case.expected_row_count}")
             if not options.keep_results:
-                for path in Path(ledger).glob("results/*/*.arrows"):
+                for path in Path(ledger).glob("files/*/*.arrows.zst"):
                     path.unlink()
         status = Path(f"/proc/{node['pid']}/status").read_text()
     peak_kib = int(re.findall(r"VmHWM:\s*(\d+)", status)[0])

@@ -16,7 +16,7 @@ struct PlantedBug {
     edits: &'static [(&'static str, &'static str)],
 }
 
-const PLANTED_BUGS: [PlantedBug; 7] = [
+const PLANTED_BUGS: [PlantedBug; 9] = [
     PlantedBug {
         name: "a duplicate attempt is counted twice",
         path: "crates/scheduler/src/lease_table/mod.rs",
@@ -39,6 +39,16 @@ const PLANTED_BUGS: [PlantedBug; 7] = [
             "self.store.create_unless_fenced(&key, manifest.encode(), &fence).await?",
             "self.store.put(&key, manifest.encode()).await.map(|()| None)?",
         )],
+    },
+    PlantedBug {
+        name: "a full store deletes files that a driver may still commit",
+        path: "crates/ledger/src/unused_files.rs",
+        edits: &[("self.fence_drivers(&query, fence_driver).await?", "true")],
+    },
+    PlantedBug {
+        name: "collection ignores the retention",
+        path: "crates/ledger/src/collection.rs",
+        edits: &[(">= period.get_retention() + DELETION_DELAY", ">= Duration::ZERO")],
     },
     PlantedBug {
         name: "a takeover plans the query on a later snapshot",

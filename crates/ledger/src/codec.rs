@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 use shoal_core::{Error, ErrorKind, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The version of the stored format.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 3;
+/// The `format_version` of formats 1 and 2.
+pub(crate) const LEGACY_VERSION: u32 = 1;
 
 /// Bodies are written on a query's critical path, so speed matters more than size.
 const COMPRESSION_LEVEL: i32 = -1;
@@ -15,6 +16,9 @@ const COMPRESSION_LEVEL: i32 = -1;
 #[derive(Serialize, Deserialize)]
 struct Envelope<T> {
     format_version: u32,
+    /// The features that a reader must implement. It ignores any other field that it does not know.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    requires: Vec<String>,
     body_checksum: String,
     record: T,
 }
@@ -24,8 +28,16 @@ pub(crate) fn compute_checksum(bytes: &[u8]) -> String {
 }
 
 pub(crate) fn encode_record(record: &impl Serialize, body: &[u8]) -> Bytes {
-    let envelope =
-        Envelope { format_version: FORMAT_VERSION, body_checksum: compute_checksum(body), record };
+    encode_with_version(FORMAT_VERSION, record, body)
+}
+
+pub(crate) fn encode_with_version(
+    format_version: u32,
+    record: &impl Serialize,
+    body: &[u8],
+) -> Bytes {
+    let body_checksum = compute_checksum(body);
+    let envelope = Envelope { format_version, requires: Vec::new(), body_checksum, record };
     let mut bytes = serde_json::to_vec(&envelope).expect("records have only string keys");
     bytes.push(b'\n');
     bytes.extend_from_slice(body);
@@ -38,10 +50,10 @@ pub(crate) fn decode_record<T: DeserializeOwned>(key: &str, bytes: &Bytes) -> Re
     let line_end = line_end.ok_or_else(|| report_corruption(key, "it has no header line"))?;
     let envelope: Envelope<serde_json::Value> = serde_json::from_slice(&bytes[..line_end])
         .map_err(|error| report_corruption(key, error))?;
-    if envelope.format_version != FORMAT_VERSION {
+    let Envelope { format_version, requires, .. } = &envelope;
+    if ![LEGACY_VERSION, FORMAT_VERSION].contains(format_version) || !requires.is_empty() {
         let message = format!(
-            "ledger record {key} has format version {}, but this build reads {FORMAT_VERSION}",
-            envelope.format_version
+            "ledger record {key} needs a later build: it has format {format_version} and requires {requires:?}"
         );
         return Err(Error::new(ErrorKind::Unsupported, message));
     }
@@ -89,10 +101,16 @@ mod tests {
     }
 
     #[test]
-    fn later_format_version_is_refused() {
-        let bytes = b"{\"format_version\":2,\"body_checksum\":\"\",\"record\":{}}\n";
-        let error = decode_record::<String>("key", &Bytes::from_static(bytes)).unwrap_err();
-        assert_eq!(error.kind, ErrorKind::Unsupported);
+    fn unknown_field_is_ignored_unless_it_is_required() {
+        for (fields, expected) in [
+            (r#""format_version":3,"hint":1"#, None),
+            (r#""format_version":3,"requires":["policies"]"#, Some(ErrorKind::Unsupported)),
+            (r#""format_version":4"#, Some(ErrorKind::Unsupported)),
+        ] {
+            let record = String::from_utf8(encode_record(&7, &[]).into()).unwrap();
+            let record = record.replace(r#""format_version":3"#, fields).into();
+            assert_eq!(decode_record::<u8>("key", &record).err().map(|it| it.kind), expected);
+        }
     }
 
     #[test]

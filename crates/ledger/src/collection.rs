@@ -1,225 +1,218 @@
 //! Deletes the objects of expired queries, and all other garbage.
 //!
-//! Modification times only select candidates, because a restore changes them. A query's own record
-//! decides. Nothing has to be written first, so collection also frees a store that is full.
+//! A key and its modification time show whether it has expired, so no manifest is read. Each page
+//! of a listing is deleted before the next is requested, so the store itself holds the progress.
+//! Nothing has to be written first, so collection also frees a store that is full.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::pin::pin;
 use std::time::Duration;
 
+use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
-use shoal_core::{Error, ErrorKind, NodeId, QueryId, Result};
+use shoal_core::{ErrorKind, QueryId, Result};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::codec::decode_record;
-use crate::deletion_marks::DeletionMarks;
-use crate::format_1::Format1Expiry;
 use crate::idempotency::BINDING_MARGIN;
 use crate::members::REGISTRATION_LIFETIME;
-use crate::{Ledger, ListEntry, MIN_RETENTION, QueryHeader, StoreTime, keys};
+use crate::{Ledger, ListEntry, Lookup, MIN_RETENTION, PAGE_SIZE, Period, StoreTime, keys};
 
-/// The most keys that S3 deletes in one request.
-pub(crate) const DELETE_BATCH_SIZE: usize = 1000;
-/// Objects are deleted this long after their query has expired, so that it has for every node.
-const DELETION_DELAY: Duration = Duration::from_secs(15);
-/// Exceeds the time in which the query log recovers a crashed driver's rows from their manifests.
-pub const LOG_RECOVERY_PERIOD: Duration = Duration::from_secs(10 * 60);
-const READ_CONCURRENCY: usize = 16;
+/// Objects are deleted this long after their retention, so that they have expired for every node.
+pub(crate) const DELETION_DELAY: Duration = Duration::from_secs(20);
+/// A query log that cannot be written keeps expired manifests for this long.
+const MAX_LOG_DELAY: Duration = Duration::from_hours(24);
+const DIRECTORY_CONCURRENCY: usize = 4;
+pub(crate) const READ_CONCURRENCY: usize = 16;
+/// A sampling ends at a full page with less garbage than this.
+const MIN_SAMPLED_GARBAGE: usize = PAGE_SIZE / 20;
 
-/// What a collection does with the objects of a query.
-enum Verdict {
-    Keep,
-    /// With the query's retention and accept time, if a record has both.
-    Delete(Option<(Duration, StoreTime)>),
+/// The query log, which gets each query before its manifest is deleted.
+#[async_trait]
+pub trait ManifestLog: Sync {
+    /// Succeeds once the log has the row of each of `query_ids` that has a manifest.
+    async fn log_queries(&self, query_ids: Vec<QueryId>) -> Result<()>;
 }
 
-/// The drivers whose last queries the query log may lack.
-#[derive(Clone, Copy)]
-pub enum CrashedDrivers<'a> {
-    /// Each has the time from which only manifests may have its rows.
-    Listed(&'a [(NodeId, StoreTime)]),
-    /// They could not be listed, so any driver may be one.
-    Unknown,
-}
-
-impl CrashedDrivers<'_> {
-    fn may_have_committed(self, (committed_at, driver): (StoreTime, NodeId)) -> bool {
-        let Self::Listed(drivers) = self else { return true };
-        drivers.iter().any(|&(id, since)| driver == id && committed_at >= since)
+/// No log.
+#[async_trait]
+impl ManifestLog for () {
+    async fn log_queries(&self, _: Vec<QueryId>) -> Result<()> {
+        Ok(())
     }
 }
 
 impl Ledger {
-    /// Deletes the objects of expired queries and all other garbage. Any number of nodes may do this
-    /// at once. `local_retention` is a lower bound for the records that have no retention.
-    pub async fn collect_garbage(&self, local_retention: Duration) -> Result<()> {
-        self.collect_garbage_except(local_retention, CrashedDrivers::Listed(&[])).await
-    }
-
-    /// Like [`Self::collect_garbage`], but keeps the last queries of `crashed_drivers` for
-    /// [`LOG_RECOVERY_PERIOD`], unless the store is full.
-    pub async fn collect_garbage_except(
+    /// Deletes all garbage. Nodes that do so at once take the directories in different orders, and
+    /// an error in one directory stops no other. `local_retention` selects the bindings to examine.
+    pub async fn collect_garbage(
         &self,
         local_retention: Duration,
-        crashed_drivers: CrashedDrivers<'_>,
+        log: &dyn ManifestLog,
     ) -> Result<()> {
-        let now = self.get_store_time();
         // A collection outlasts the time for which a refused write marks the store as full.
-        let crashed_drivers =
-            if self.store.is_full() { CrashedDrivers::Listed(&[]) } else { crashed_drivers };
-        let format_1 = self.plan_format_1_expiry(local_retention).await?;
-        let mut marks = self.read_deletion_marks().await?;
-        for directory in keys::list_result_directories() {
-            self.delete_expired_queries(&directory, &format_1, crashed_drivers, &mut marks).await?;
-        }
-        self.flush_deletion_marks(&mut marks).await;
-        self.delete_keys(std::mem::take(&mut marks.superseded_keys)).await?;
-        self.delete_expired_bindings(local_retention).await?;
-        for directory in [keys::MEMBERS, keys::CHALLENGES] {
-            let entries = self.store.list_bulk(directory).await?;
-            self.delete_keys(select_older(entries, now - REGISTRATION_LIFETIME)).await?;
-        }
-        let heartbeats = self.store.list_bulk(keys::HEARTBEATS).await?;
-        self.delete_with_directories(select_older(heartbeats, now - local_retention)).await?;
-
-        // These come last, because their listings may time out in a versioned bucket.
-        self.delete_expired_queries(keys::ACTIVE, &format_1, crashed_drivers, &mut marks).await?;
-        // Late writes and skipped listings leave progress records of finished queries.
-        let mut progress = self.store.list_bulk(keys::PROGRESS).await?;
-        let active = self.store.list_bulk(keys::ACTIVE).await?;
-        let active: BTreeSet<_> =
-            active.iter().map(|entry| keys::parse_query_id(&entry.key)).collect();
-        progress.retain(|entry| !active.contains(&keys::parse_query_id(&entry.key)));
-        self.delete_with_directories(select_older(progress, now - MIN_RETENTION)).await
+        let log = if self.store.is_full() { &() } else { log };
+        // A query's files are garbage only once its manifest is gone.
+        let manifests = self.collect_periods(keys::RESULTS, log).await;
+        let files = self.collect_periods(keys::FILES, log).await;
+        let bindings = self.collect_by_sampling(keys::BINDINGS, |entry| async move {
+            let lifetime = local_retention.saturating_add(BINDING_MARGIN);
+            Ok(self.measure_elapsed(entry.modified_at) >= lifetime
+                && self.is_binding_obsolete(&entry.key).await?)
+        });
+        manifests.and(files).and(bindings.await).and(self.collect_remnants(local_retention).await)
     }
 
-    async fn delete_expired_queries(
+    async fn collect_periods(&self, root: &str, log: &dyn ManifestLog) -> Result<()> {
+        let mut names = self.store.list_directories(root).await?;
+        names.sort_by_cached_key(|name| xxh3_64_with_seed(name.as_bytes(), self.node_id.0));
+        let collections = stream::iter(names).map(|name| async move {
+            let directory = format!("{root}/{name}");
+            match Period::parse_name(&name) {
+                Some(period) if self.has_period_expired(period, period.get_end()) => {
+                    self.collect_period(&directory, period, log).await
+                }
+                None if root == keys::RESULTS && name.len() == 1 => {
+                    self.collect_legacy_results(&directory).await
+                }
+                _ => Ok(()),
+            }
+        });
+        let results = collections.buffer_unordered(DIRECTORY_CONCURRENCY);
+        results.fold(Ok(()), async |first, next| first.and(next)).await
+    }
+
+    /// Returns whether the retention has passed since `start` by the store's clock, and since the
+    /// end of `period` by the wall clock, so that an error of either only delays a deletion.
+    fn has_period_expired(&self, period: Period, start: StoreTime) -> bool {
+        let wall_time = StoreTime::default() + self.store.get_wall_time();
+        self.measure_elapsed(start) >= period.get_retention() + DELETION_DELAY
+            && wall_time >= period.get_end() + period.get_retention()
+    }
+
+    async fn collect_period(
         &self,
         directory: &str,
-        format_1: &Format1Expiry,
-        crashed_drivers: CrashedDrivers<'_>,
-        marks: &mut DeletionMarks,
+        period: Period,
+        log: &dyn ManifestLog,
     ) -> Result<()> {
-        let find_candidate = |entry: &ListEntry| {
-            let age = self.measure_elapsed(entry.modified_at);
-            keys::parse_file_query_id(&entry.key)
-                .filter(|&id| age >= format_1.estimate_retention(id))
-        };
-        self.store.remove_partial_writes(directory, |entry| find_candidate(entry).is_some()).await;
-        let mut candidates = BTreeMap::<_, Vec<_>>::new();
-        for entry in self.store.list_bulk(directory).await? {
-            if let Some(query_id) = find_candidate(&entry) {
-                candidates.entry(query_id).or_default().push(entry.key);
+        let is_expired = |entry: &ListEntry| self.has_period_expired(period, entry.modified_at);
+        let is_marked = !self.store.is_full() && self.write_deletion_mark(period).await.is_ok();
+        self.store.remove_partial_writes(directory, is_expired).await;
+        let mut pages = pin!(self.store.list_pages(directory, String::new()));
+        while let Some(mut page) = pages.try_next().await? {
+            page.retain(is_expired);
+            if directory.starts_with(keys::FILES) {
+                self.retain_unused_files(&mut page).await;
+            } else if let Err(error) = log.log_queries(keys::parse_manifest_ids(&page)).await
+                && !self.store.is_full()
+                && !self.has_period_expired(period, period.get_end() + MAX_LOG_DELAY)
+            {
+                return Err(error);
             }
+            self.delete_keys(page.into_iter().map(|entry| entry.key).collect()).await?;
         }
-        let checks = stream::iter(candidates).map(|(query_id, keys)| async move {
-            (self.judge_query(query_id, format_1, crashed_drivers).await, keys)
-        });
-        // Deleting as it goes, a collection makes progress even if its node lives only briefly.
-        let mut batches = checks.buffered(READ_CONCURRENCY).chunks(DELETE_BATCH_SIZE);
-        while let Some(batch) = batches.next().await {
-            let (mut queries, mut expired_keys) = (Vec::new(), Vec::new());
-            for (verdict, keys) in batch {
-                if let Verdict::Delete(query) = verdict {
-                    queries.extend(query);
-                    expired_keys.extend(keys);
+        self.store.remove_directory(directory).await;
+        if !is_marked && !self.store.is_full() {
+            _ = self.write_deletion_mark(period).await;
+        }
+        Ok(())
+    }
+
+    /// The accept record is read first, because it is deleted only after the manifest exists.
+    async fn retain_unused_files(&self, files: &mut Vec<ListEntry>) {
+        let parse_id = |file: &ListEntry| keys::parse_file_query_id(&file.key);
+        let query_ids: BTreeSet<_> = files.iter().filter_map(parse_id).collect();
+        let checks = stream::iter(query_ids).map(|query_id| async move {
+            for key in [keys::format_accept(query_id), keys::format_manifest(query_id)] {
+                if self.store.get_modification_time(&key).await != Ok(None) {
+                    return None;
                 }
             }
-            self.mark_deletions(marks, queries).await;
-            self.delete_keys(expired_keys).await?;
-        }
-        Ok(())
-    }
-
-    async fn judge_query(
-        &self,
-        query_id: QueryId,
-        format_1: &Format1Expiry,
-        crashed_drivers: CrashedDrivers<'_>,
-    ) -> Verdict {
-        let (header, commit) = match self.read_header(query_id).await {
-            Ok(Some(record)) => record,
-            Ok(None) => return Verdict::Delete(None),
-            Err(error) if error.kind == ErrorKind::Corrupt => return Verdict::Delete(None),
-            // A later version wrote it, or the store cannot read it. That must not keep the others.
-            Err(_) => return Verdict::Keep,
-        };
-        let committed_at = commit.map(|(time, _)| time);
-        let mut period = header.get_retention().unwrap_or(format_1.retention);
-        let may_be_unlogged = commit.is_some_and(|it| crashed_drivers.may_have_committed(it));
-        if may_be_unlogged && !self.store.is_full() {
-            period = period.max(LOG_RECOVERY_PERIOD);
-        }
-        if !self.has_outlived(&header, committed_at, period.saturating_add(DELETION_DELAY)) {
-            return Verdict::Keep;
-        }
-        if let Some(retention) = header.get_retention() {
-            // A commit after `read_header` may have restarted the period.
-            if committed_at.is_none() && !matches!(self.read_manifest(query_id).await, Ok(None)) {
-                return Verdict::Keep;
-            }
-            return Verdict::Delete(Some((retention, header.accepted_at)));
-        }
-        if header.accepted_at >= format_1.watermark {
-            return Verdict::Keep;
-        }
-        self.write_watermark(format_1).await;
-        Verdict::Delete(None)
-    }
-
-    /// Returns the query's header, with the modification time and the driver of its manifest, if any.
-    async fn read_header(
-        &self,
-        query_id: QueryId,
-    ) -> Result<Option<(QueryHeader, Option<(StoreTime, NodeId)>)>> {
-        let read_manifest = async || -> Result<_> {
-            Ok(self
-                .read_manifest(query_id)
-                .await?
-                .map(|(it, time)| (it.header, Some((time, it.driver)))))
-        };
-        if let Some(record) = read_manifest().await? {
-            return Ok(Some(record));
-        }
-        let key = keys::format_accept(query_id);
-        match self.store.get(&key, 0).await? {
-            Some(record) => Ok(Some((decode_record(&key, &record)?.0, None))),
-            // The query may have just finished.
-            None => read_manifest().await,
-        }
-    }
-
-    async fn delete_expired_bindings(&self, local_retention: Duration) -> Result<()> {
-        let cutoff = self.get_store_time() - local_retention - BINDING_MARGIN;
-        let candidates = select_older(self.store.list_bulk(keys::BINDINGS).await?, cutoff);
-        let checks = stream::iter(candidates).map(|key| async move {
-            match self.is_binding_obsolete(&key).await {
-                Ok(is_obsolete) => Ok(is_obsolete.then_some(key)),
-                Err(error) if error.kind == ErrorKind::Corrupt => Ok(Some(key)),
-                Err(_) => Ok::<_, Error>(None),
-            }
+            Some(query_id)
         });
-        let obsolete: Vec<_> = checks.buffered(READ_CONCURRENCY).try_collect().await?;
-        self.delete_with_directories(obsolete.into_iter().flatten().collect()).await
+        let unused_ids: BTreeSet<_> = checks.buffered(READ_CONCURRENCY).collect().await;
+        files.retain(|file| unused_ids.contains(&parse_id(file)));
     }
 
-    /// Like [`Self::delete_keys`], and also removes the directories that become empty.
-    async fn delete_with_directories(&self, keys: Vec<String>) -> Result<()> {
-        let directories: BTreeSet<_> =
-            keys.iter().filter_map(|key| Some(key.rsplit_once('/')?.0.to_owned())).collect();
-        self.delete_keys(keys).await?;
-        for directory in directories {
-            self.store.remove_directory(&directory).await;
+    /// Deletes the garbage of a `directory` whose keys are random and show no expiry. It starts at a
+    /// random key and continues while that pays, so its cost follows the amount of garbage.
+    pub(crate) async fn collect_by_sampling<F: Future<Output = Result<bool>>>(
+        &self,
+        directory: &str,
+        is_garbage: impl Fn(ListEntry) -> F,
+    ) -> Result<()> {
+        let uptime = self.store.get_uptime().as_nanos().to_le_bytes();
+        let shard = directory.split_once('/').map_or("", |(_, digit)| digit);
+        let offset = format!("{shard}{:016x}", xxh3_64_with_seed(&uptime, self.node_id.0));
+        let pages = self.store.list_pages(directory, format!("{directory}/{offset}"));
+        let mut pages = pin!(pages.chain(self.store.list_pages(directory, String::new())));
+        while let Some(page) = pages.try_next().await? {
+            let is_full_page = page.len() == PAGE_SIZE;
+            if self.delete_selected(page, &is_garbage).await? < MIN_SAMPLED_GARBAGE && is_full_page
+            {
+                return Ok(());
+            }
         }
+        self.store.remove_directory(directory).await;
         Ok(())
     }
 
-    async fn delete_keys(&self, keys: Vec<String>) -> Result<()> {
-        for batch in keys.chunks(DELETE_BATCH_SIZE) {
+    /// Deletes what crashes and late writes leave in the directories of short-lived objects.
+    async fn collect_remnants(&self, local_retention: Duration) -> Result<()> {
+        let list_older = async |directory, min_age| {
+            let mut entries = self.store.list_bulk(directory).await?;
+            entries.retain(|entry| self.measure_elapsed(entry.modified_at) > min_age);
+            Result::<_>::Ok(entries)
+        };
+        let select_all = async |_| Ok(true);
+        for directory in [keys::MEMBERS, keys::CHALLENGES] {
+            let entries = list_older(directory, REGISTRATION_LIFETIME).await?;
+            self.delete_selected(entries, select_all).await?;
+        }
+        let heartbeats = list_older(keys::HEARTBEATS, local_retention).await?;
+        self.delete_selected(heartbeats, select_all).await?;
+
+        // These come last, because their listings may time out in a versioned bucket.
+        let mut progress = list_older(keys::PROGRESS, MIN_RETENTION).await?;
+        let mut active = self.store.list_bulk(keys::ACTIVE).await?;
+        let active_ids: BTreeSet<_> =
+            active.iter().map(|it| keys::parse_query_id(&it.key)).collect();
+        progress.retain(|entry| !active_ids.contains(&keys::parse_query_id(&entry.key)));
+        self.delete_selected(progress, select_all).await?;
+        active.retain(|entry| self.measure_elapsed(entry.modified_at) > local_retention);
+        let has_ended = |entry: ListEntry| async move {
+            let Some(query_id) = keys::parse_query_id(&entry.key) else { return Ok(false) };
+            Ok(!matches!(self.look_up(query_id).await?, Lookup::Running(_)))
+        };
+        self.delete_selected(active, has_ended).await.map(drop)
+    }
+
+    /// Deletes the `entries` that are garbage or corrupt, and the subdirectories that become empty.
+    /// Returns their number. One that cannot be read, as from a later version, keeps no other.
+    async fn delete_selected<F: Future<Output = Result<bool>>>(
+        &self,
+        entries: Vec<ListEntry>,
+        is_garbage: impl Fn(ListEntry) -> F,
+    ) -> Result<usize> {
+        let checks = stream::iter(entries).map(|entry| {
+            let (key, check) = (entry.key.clone(), is_garbage(entry));
+            async { check.await.unwrap_or_else(|it| it.kind == ErrorKind::Corrupt).then_some(key) }
+        });
+        let garbage: Vec<_> = checks.buffered(READ_CONCURRENCY).collect().await;
+        let garbage: Vec<_> = garbage.into_iter().flatten().collect();
+        self.delete_keys(garbage.clone()).await?;
+        let parents = garbage.iter().filter_map(|key| Some(key.rsplit_once('/')?.0));
+        let subdirectories: BTreeSet<_> = parents.filter(|it| it.contains('/')).collect();
+        for directory in subdirectories {
+            self.store.remove_directory(directory).await;
+        }
+        Ok(garbage.len())
+    }
+
+    pub(crate) async fn delete_keys(&self, keys: Vec<String>) -> Result<()> {
+        for batch in keys.chunks(PAGE_SIZE) {
             self.store.delete(batch).await?;
         }
         Ok(())
     }
-}
-
-fn select_older(entries: Vec<ListEntry>, cutoff: StoreTime) -> Vec<String> {
-    entries.into_iter().filter(|entry| entry.modified_at < cutoff).map(|entry| entry.key).collect()
 }

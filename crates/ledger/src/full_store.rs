@@ -10,6 +10,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use futures::future::{Either, select};
 use shoal_core::{Error, ErrorKind, NodeId, QueryId, Result};
 
@@ -96,7 +97,7 @@ impl Ledger {
         };
         if !matches!(winner.outcome, Outcome::Succeeded(_)) {
             // The files that a failed deletion leaves expire with the query.
-            _ = self.delete_files(file_keys).await;
+            _ = self.delete_keys(file_keys).await;
         }
         self.reserve_space().await;
         Ok(winner)
@@ -118,10 +119,16 @@ impl Ledger {
 
     /// Returns the keys of the query's result files, of all writers.
     pub(crate) async fn list_result_files(&self, query_id: QueryId) -> Result<Vec<String>> {
-        let manifest_key = keys::format_manifest(query_id);
-        let entries = self.store.list_bulk(&keys::format_result_directory(query_id)).await?;
-        let is_file =
-            |key: &String| keys::parse_file_query_id(key) == Some(query_id) && *key != manifest_key;
-        Ok(entries.into_iter().map(|entry| entry.key).filter(is_file).collect())
+        let stem = keys::format_file_stem(query_id);
+        let directory = stem.rsplit_once('/').map_or("", |it| it.0);
+        let mut pages = pin!(self.store.list_pages(directory, stem.clone()));
+        let mut file_keys = Vec::<String>::new();
+        while file_keys.last().is_none_or(|key| key.starts_with(&stem))
+            && let Some(page) = pages.try_next().await?
+        {
+            file_keys.extend(page.into_iter().map(|entry| entry.key));
+        }
+        file_keys.retain(|key| key.starts_with(&stem) && key.contains(".arrows"));
+        Ok(file_keys)
     }
 }

@@ -4,8 +4,7 @@
 //! an expired one. A key's bindings are numbered, and the latest counts. A binding only fixes the
 //! ID: the nodes that submit it then compete for the accept record.
 //!
-//! In format 1 the ID is the hash of the key. Such a query is found until it expires, and while a
-//! node of format 1 runs, a key's first binding has that ID, so that both formats find one query.
+//! In format 1 the ID is the hash of the key. Such a query is found until it expires.
 
 use std::time::Duration;
 
@@ -16,7 +15,7 @@ use shoal_core::{ErrorKind, QueryId, Result};
 
 use crate::codec::{decode_record, encode_record};
 use crate::queries::count_write;
-use crate::{Ledger, Lookup, QueryHeader, StoreTime, keys};
+use crate::{Ledger, Lookup, QueryHeader, StoreTime, keys, parse_log_days};
 
 /// A binding outlasts its retention by this, so that a key in regular use never repeats a name.
 pub(crate) const BINDING_MARGIN: Duration = Duration::from_secs(15 * 60);
@@ -26,6 +25,9 @@ struct Binding {
     query_id: QueryId,
     bound_at: StoreTime,
     retention: Duration,
+    /// Unix time by the wall clock of the writer.
+    #[serde(default)]
+    bound_at_micros: u64,
 }
 
 /// What one submission knows of its idempotency key.
@@ -33,26 +35,14 @@ pub struct IdempotencyKey {
     hash: QueryId,
     /// With its generation.
     latest_binding: Option<(u64, Binding)>,
-    has_format_1_members: bool,
-    withdrawn_id: Option<QueryId>,
-}
-
-impl IdempotencyKey {
-    /// Makes the next [`Ledger::bind_key`] replace the binding to `query_id`.
-    pub fn withdraw_query(&mut self, query_id: QueryId) {
-        self.withdrawn_id = Some(query_id);
-    }
 }
 
 impl Ledger {
     /// Returns the state of the key with `hash`, and the query that it is bound to.
     pub async fn look_up_key(&self, hash: QueryId) -> Result<(IdempotencyKey, Lookup)> {
-        let ((latest_binding, bound_query), format_1_query, has_format_1_members) = try_join!(
-            self.look_up_bindings(hash),
-            self.look_up(hash),
-            self.has_format_1_members()
-        )?;
-        let key = IdempotencyKey { hash, latest_binding, has_format_1_members, withdrawn_id: None };
+        let ((latest_binding, bound_query), format_1_query) =
+            try_join!(self.look_up_bindings(hash), self.look_up(hash))?;
+        let key = IdempotencyKey { hash, latest_binding };
         Ok((key, if matches!(bound_query, Lookup::Unknown) { format_1_query } else { bound_query }))
     }
 
@@ -105,14 +95,18 @@ impl Ledger {
         header: &mut QueryHeader,
     ) -> Result<Lookup> {
         loop {
-            if let Some((_, binding)) = key.latest_binding
-                && key.withdrawn_id != Some(binding.query_id)
-            {
+            if let Some((_, binding)) = key.latest_binding {
                 // No query with this ID can have expired yet, so the ID is not used a second time.
-                if self.get_store_time() < binding.bound_at + binding.retention / 2 {
+                // Both clocks must agree, so that a step of one gives the key no second ID.
+                let wall_start = Duration::from_micros(binding.bound_at_micros);
+                let wall_age = self.store.get_wall_time().saturating_sub(wall_start);
+                if self.measure_elapsed(binding.bound_at).min(wall_age) < binding.retention / 2 {
                     header.query_id = binding.query_id;
                     header.accepted_at = header.accepted_at.max(binding.bound_at);
-                    header.retention = header.retention.max(Some(binding.retention));
+                    header.retention = Some(binding.retention);
+                    header.statement_timeout = header.statement_timeout.min(header.retention);
+                    header.query_log_days =
+                        parse_log_days(binding.query_id).unwrap_or(header.query_log_days);
                     return Ok(Lookup::Unknown);
                 }
                 match self.look_up(binding.query_id).await? {
@@ -121,17 +115,9 @@ impl Ledger {
                 }
             }
             let generation = key.latest_binding.map_or(0, |(generation, _)| generation + 1);
-            let mut uses_hash = generation == 0 && key.has_format_1_members;
-            // The manifest of an expired query with that ID may outlast its binding.
-            let manifest_key = keys::format_manifest(key.hash);
-            if uses_hash && self.store.get_modification_time(&manifest_key).await?.is_some() {
-                match self.look_up(key.hash).await? {
-                    Lookup::Unknown => uses_hash = false,
-                    query => return Ok(query),
-                }
-            }
             let binding = Binding {
-                query_id: if uses_hash { key.hash } else { header.query_id },
+                query_id: header.query_id,
+                bound_at_micros: header.priority.accepted_at_micros,
                 bound_at: self.get_store_time(),
                 retention: header.retention.unwrap_or_default(),
             };
@@ -140,7 +126,12 @@ impl Ledger {
             let other = self.store.create(&object_key, encode_record(&binding, &[])).await?;
             let Some(other) = other else {
                 key.latest_binding = Some((generation, binding));
-                header.query_id = binding.query_id;
+                // After a suspend, only the time of a write shows that `accepted_at` is too early.
+                let planning_time = self.get_store_time().measure_since(header.accepted_at);
+                if let Some(modified_at) = self.store.get_modification_time(&object_key).await? {
+                    self.advance_clock(modified_at);
+                }
+                header.accepted_at = header.accepted_at.max(self.get_store_time() - planning_time);
                 return Ok(Lookup::Unknown);
             };
             key.latest_binding = Some((generation, decode_record(&object_key, &other)?.0));
@@ -148,11 +139,11 @@ impl Ledger {
     }
 
     /// Returns whether another submission has replaced the binding of [`Self::bind_key`], because it
-    /// had no query for too long.
-    pub async fn has_later_binding(&self, key: &IdempotencyKey) -> Result<bool> {
+    /// had no query for too long. `key` then has the replacement.
+    pub async fn follow_later_binding(&self, key: &mut IdempotencyKey) -> Result<bool> {
         let Some((generation, _)) = key.latest_binding else { return Ok(false) };
-        let object_key = keys::format_binding(key.hash, generation + 1);
-        Ok(self.store.get_modification_time(&object_key).await?.is_some())
+        let later = self.read_binding(&keys::format_binding(key.hash, generation + 1)).await?;
+        Ok(later.inspect(|&it| key.latest_binding = Some((generation + 1, it))).is_some())
     }
 
     /// Returns whether the binding at `object_key` may be deleted.

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use shoal_core::{NodeId, QueryId};
 
-use crate::{ListEntry, StoreTime};
+use crate::ids::{find_shared_id, list_manifest_ids};
+use crate::{ListEntry, Period, StoreTime};
 
 /// Holds the cluster's ID. It is never deleted.
 pub const CLUSTER: &str = "cluster";
@@ -22,15 +23,14 @@ pub(crate) const HEARTBEATS: &str = "heartbeats";
 pub(crate) const BINDINGS: &str = "bindings";
 /// Empty objects with random names, by which a node tests whether a peer shares its ledger.
 pub(crate) const CHALLENGES: &str = "challenges";
-/// Empty objects named after the times up to which the queries of format 1 have expired.
-pub(crate) const WATERMARKS: &str = "watermarks";
-/// Empty objects named after the retentions, in seconds, with which nodes have started.
+/// Empty objects named after the retentions, in seconds, with which nodes of format 2 started.
 pub(crate) const RETENTIONS: &str = "retentions";
-/// Empty objects named after a retention and the accept time of its latest deleted query.
+/// Empty objects named after a retention and the start of its latest deleted period.
 pub(crate) const DELETIONS: &str = "deletions";
-/// Manifests and result files, sharded so that one listing stays small.
-const RESULTS: &str = "results";
-const RESULT_SHARD_BITS: u32 = 4;
+/// Manifests, in one directory for each [`Period`]. Earlier formats have 16, with their files too.
+pub(crate) const RESULTS: &str = "results";
+/// Result files, in one directory for each [`Period`].
+pub(crate) const FILES: &str = "files";
 
 pub(crate) fn format_accept(query_id: QueryId) -> String {
     format!("{ACTIVE}/{query_id}")
@@ -52,21 +52,13 @@ pub(crate) fn format_challenge(nonce: u128) -> String {
     format!("{CHALLENGES}/{nonce}")
 }
 
-pub(crate) fn format_retention(retention: Duration) -> String {
-    format!("{RETENTIONS}/{}", retention.as_secs())
+pub(crate) fn format_deletion_mark(period: Period) -> String {
+    format!("{DELETIONS}/{}-{}", period.get_retention().as_secs(), period.get_start().0)
 }
 
-pub(crate) fn parse_retention(key: &str) -> Option<Duration> {
-    get_file_name(key).parse().ok().map(Duration::from_secs)
-}
-
-pub(crate) fn format_deletion_mark(retention_seconds: u64, accepted_at: StoreTime) -> String {
-    format!("{DELETIONS}/{retention_seconds}-{}", accepted_at.0)
-}
-
-pub(crate) fn parse_deletion_mark(key: &str) -> Option<(u64, StoreTime)> {
+pub(crate) fn parse_deletion_mark(key: &str) -> Option<(Duration, StoreTime)> {
     let (seconds, micros) = get_file_name(key).split_once('-')?;
-    Some((seconds.parse().ok()?, StoreTime(micros.parse().ok()?)))
+    Some((Duration::from_secs(seconds.parse().ok()?), StoreTime(micros.parse().ok()?)))
 }
 
 pub(crate) fn format_progress_directory(query_id: QueryId) -> String {
@@ -101,25 +93,35 @@ pub(crate) fn parse_crash_marker(key: &str) -> Option<NodeId> {
     u64::from_str_radix(get_file_name(key).strip_prefix("endangered-")?, 16).ok().map(NodeId)
 }
 
+/// Returns the one key that decides the query's outcome.
 pub(crate) fn format_manifest(query_id: QueryId) -> String {
-    format!("{}.manifest", format_result_stem(query_id))
+    let Some(period) = Period::from_id(query_id) else { return format_legacy_manifest(query_id) };
+    format!("{RESULTS}/{period}/{}.manifest", find_shared_id(query_id).unwrap_or(query_id))
+}
+
+pub(crate) fn format_legacy_manifest(query_id: QueryId) -> String {
+    format!("{}.manifest", format_legacy_stem(query_id))
 }
 
 /// `writer` and `sequence` make the name unique, so no attempt overwrites another's file.
 pub(crate) fn format_result_file(query_id: QueryId, writer: NodeId, sequence: u64) -> String {
-    format!("{}.{writer}-{sequence}.arrows", format_result_stem(query_id))
+    format!("{}.{writer}-{sequence}.arrows.zst", format_file_stem(query_id))
 }
 
-fn format_result_stem(query_id: QueryId) -> String {
-    format!("{}/{query_id}", format_result_directory(query_id))
+/// Returns the start of the keys of the query's result files.
+pub(crate) fn format_file_stem(query_id: QueryId) -> String {
+    let Some(period) = Period::from_id(query_id) else { return format_legacy_stem(query_id) };
+    format!("{FILES}/{period}/{query_id}")
 }
 
-pub(crate) fn format_result_directory(query_id: QueryId) -> String {
-    format!("{RESULTS}/{:x}", query_id.0 >> (u128::BITS - RESULT_SHARD_BITS))
+fn format_legacy_stem(query_id: QueryId) -> String {
+    format!("{RESULTS}/{:x}/{query_id}", query_id.0 >> 124)
 }
 
-pub(crate) fn list_result_directories() -> impl Iterator<Item = String> {
-    (0..1 << RESULT_SHARD_BITS).map(|shard| format!("{RESULTS}/{shard:x}"))
+/// Returns the queries of the manifests among `entries`, which are of a [`Period`].
+pub(crate) fn parse_manifest_ids(entries: &[ListEntry]) -> Vec<QueryId> {
+    let manifests = entries.iter().filter(|entry| entry.key.ends_with(".manifest"));
+    manifests.filter_map(|it| parse_file_query_id(&it.key)).flat_map(list_manifest_ids).collect()
 }
 
 /// Returns whether the ledger could have written the object. It ignores, and so never deletes, any
@@ -129,10 +131,14 @@ pub(crate) fn is_ledger_object(ListEntry { key, size_bytes, .. }: &ListEntry) ->
         [MEMBERS, name] => {
             *size_bytes == 0 && name.split('_').next().and_then(parse_node_id).is_some()
         }
-        [WATERMARKS, micros] => *size_bytes == 0 && micros.parse::<u64>().is_ok(),
-        [RETENTIONS, _] => *size_bytes == 0 && parse_retention(key).is_some(),
+        [RETENTIONS, seconds] => *size_bytes == 0 && seconds.parse::<u64>().is_ok(),
         [DELETIONS, _] => *size_bytes == 0 && parse_deletion_mark(key).is_some(),
         [CHALLENGES, nonce] => *size_bytes == 0 && nonce.parse::<u128>().is_ok(),
+        // Any suffix counts, so that the objects of later features expire too.
+        [RESULTS | FILES, directory, name] if directory.len() > 1 => {
+            let period = parse_file_query_id(key).and_then(Period::from_id);
+            name.contains('.') && period.is_some() && period == Period::parse_name(directory)
+        }
         _ => reformat_query_key(key).as_ref() == Some(key),
     }
 }
@@ -153,9 +159,10 @@ fn reformat_query_key(key: &str) -> Option<String> {
         [PROGRESS, id, "endangered", node] => {
             format_crash_marker(id.parse().ok()?, parse_node_id(node)?)
         }
-        [RESULTS, _, id, "manifest"] => format_manifest(id.parse().ok()?),
+        [RESULTS, _, id, "manifest"] => format_legacy_manifest(id.parse().ok()?),
         [RESULTS, _, id, writer, sequence, "arrows"] => {
-            format_result_file(id.parse().ok()?, parse_node_id(writer)?, sequence.parse().ok()?)
+            let (writer, sequence) = (parse_node_id(writer)?, sequence.parse::<u64>().ok()?);
+            format!("{}.{writer}-{sequence}.arrows", format_legacy_stem(id.parse().ok()?))
         }
         _ => return None,
     })
@@ -211,12 +218,12 @@ mod tests {
             format_release(id, 2),
             format_crash_marker(id, NodeId(7)),
             format_manifest(id),
-            format_result_file(id, NodeId(7), 3),
+            format!("results/5/{id}.{}-3.arrows", NodeId(7)),
         ] {
             assert!(is_own(&key, 100), "{key}");
             assert!(!is_own(&format!("{key}.parquet"), 100) && !is_own(&format!("{key}/0"), 100));
         }
-        for key in ["members/00000000000000ab_127.0.0.1_7000_4_0.1.0-ab.cd", "watermarks/2024"] {
+        for key in ["members/00000000000000ab_127.0.0.1_7000_4_0.1.0-ab.cd", "retentions/60"] {
             assert!(is_own(key, 0) && !is_own(key, 1), "{key}");
         }
         assert!(!is_own("members/_SUCCESS", 0) && !is_own(&format!("results/0/{id}.manifest"), 9));

@@ -9,16 +9,18 @@
 //! | Manifest | by conditional create | the outcome |
 //!
 //! All I/O and all time come from a [`RecordStore`], so the simulator runs this same protocol.
-//! `docs/guarantees.md` describes the stored format.
+//! `docs/contributing/ledger-format.md` describes the stored format.
 
 mod clock;
 mod codec;
 mod collection;
 mod deletion_marks;
-mod format_1;
+mod file_budget;
 mod full_store;
 mod idempotency;
+mod ids;
 mod keys;
+mod legacy;
 mod members;
 mod orphans;
 mod queries;
@@ -27,7 +29,6 @@ mod requests;
 mod results;
 mod retention;
 mod store;
-mod stored_error;
 #[cfg(test)]
 mod tests;
 mod unused_files;
@@ -41,8 +42,9 @@ use std::sync::atomic::AtomicU64;
 use parking_lot::Mutex;
 use shoal_core::{Error, NodeId, QueryId};
 
-pub use collection::{CrashedDrivers, LOG_RECOVERY_PERIOD};
+pub use collection::ManifestLog;
 pub use idempotency::IdempotencyKey;
+pub use ids::{MAX_SHARED_MANIFESTS, Period, create_query_id, create_shared_ids, parse_log_days};
 pub use keys::CLUSTER as CLUSTER_KEY;
 pub use members::{MAX_CLOCK_SKEW, REGISTRATION_INTERVAL};
 pub use orphans::{Orphan, SweepScope};
@@ -51,10 +53,11 @@ pub use records::{
     Epoch, Manifest, Outcome, QueryHeader, ResultFile, SavedResult, StoreTime, TakeoverReason,
 };
 pub use results::{ResultChunk, ResultPart};
-pub use retention::{MIN_RETENTION, create_query_id, parse_retention_hint};
-pub use store::{ListEntry, RecordStore, StoredObject};
+pub use retention::MIN_RETENTION;
+pub use store::{ListEntry, PAGE_SIZE, RecordStore, StoredObject};
 
 use crate::clock::StoreClock;
+use crate::file_budget::FileBudget;
 use crate::orphans::SweptDirectory;
 use crate::requests::HedgedStore;
 use crate::unused_files::WrittenFiles;
@@ -68,6 +71,7 @@ pub struct Ledger {
     commit_count: AtomicU64,
     commit_error: Mutex<Option<Error>>,
     result_file_count: AtomicU64,
+    file_budget: FileBudget,
     written_files: Mutex<WrittenFiles>,
     /// For the manifests that name result files. Each stays until the query has a manifest.
     result_fences: Mutex<BTreeMap<QueryId, Arc<WriteFence>>>,
@@ -85,10 +89,17 @@ impl Ledger {
             commit_count: AtomicU64::new(0),
             commit_error: Mutex::default(),
             result_file_count: AtomicU64::new(0),
+            file_budget: FileBudget::default(),
             written_files: Mutex::default(),
             result_fences: Mutex::default(),
             swept_directories: SweptDirectory::create_all(),
         }
+    }
+
+    /// Sets the most bytes that the result files of all nodes may take when this one writes another.
+    pub fn with_file_limit(mut self, limit_bytes: Option<u64>) -> Self {
+        self.file_budget.limit_bytes = limit_bytes;
+        self
     }
 
     /// Sets whether a late request is sent again. It is by default.

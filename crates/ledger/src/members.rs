@@ -14,7 +14,7 @@ pub const REGISTRATION_INTERVAL: Duration = Duration::from_secs(60);
 pub(crate) const REGISTRATION_LIFETIME: Duration = Duration::from_secs(180);
 /// S3 rejects the signatures of a node whose wall clock is off by more.
 pub const MAX_CLOCK_SKEW: Duration = Duration::from_secs(15 * 60);
-/// Ends the registrations of nodes that write format 2.
+/// Ends each registration. Nodes of format 2 take one without it for that of format 1.
 const FORMAT_SUFFIX: &str = "_format2";
 
 impl Ledger {
@@ -53,6 +53,7 @@ impl Ledger {
     /// A name holds all that is needed to contact its node, so one listing finds every member.
     pub async fn register_member(&self, name: &str) -> Result<Vec<String>> {
         let key = format_registration(name);
+        self.store.verify_conditional_writes(keys::CLUSTER).await?;
         let sent_at = self.store.get_uptime();
         self.store.put(&key, Bytes::new()).await?;
         let written_by = self.store.get_uptime();
@@ -85,13 +86,6 @@ impl Ledger {
         let times = registrations.iter().map(|entry| entry.modified_at);
         self.advance_clock(times.fold(earliest.max(created_at), Ord::max));
         Ok(true)
-    }
-
-    /// Returns whether a node that writes format 1 has registered recently.
-    pub async fn has_format_1_members(&self) -> Result<bool> {
-        let oldest = self.get_store_time() - REGISTRATION_LIFETIME;
-        let entries = self.store.list(keys::MEMBERS).await?;
-        Ok(entries.iter().any(|it| !it.key.ends_with(FORMAT_SUFFIX) && it.modified_at >= oldest))
     }
 
     /// Writes an object that no earlier copy of the ledger has, if `nonce` is new and random. A

@@ -10,8 +10,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shoal_core::{Error, ErrorKind, NodeId, QueryGraph, QueryId, Result};
 
-use crate::codec::{decode_body, decode_record, encode_body, encode_record};
-use crate::{Epoch, Ledger, Manifest, Outcome, QueryHeader, StoreTime, keys};
+use crate::codec::{
+    LEGACY_VERSION, decode_body, decode_record, encode_body, encode_record, encode_with_version,
+    report_corruption,
+};
+use crate::ids::{find_shared_id, list_manifest_ids};
+use crate::{Epoch, Ledger, Manifest, Outcome, Period, QueryHeader, StoreTime, keys};
 
 /// A replaced driver that was interrupted counts as lost unless it releases the query within this time.
 pub const RELEASE_PERIOD: Duration = Duration::from_secs(5);
@@ -19,6 +23,8 @@ pub const RELEASE_PERIOD: Duration = Duration::from_secs(5);
 const UNINTERRUPTED_RELEASE: Bytes = Bytes::from_static(b"uninterrupted");
 /// A driver counts as lost after this silence, so a lookup that measures it checks the clock.
 const MIN_CHECKED_SILENCE: Duration = Duration::from_secs(8);
+/// A write that seems to have taken longer was dated by a wrong clock.
+const MAX_WRITE_DELAY: Duration = Duration::from_secs(15);
 /// The commit of a query of this age checks that the query has not expired.
 const MIN_CHECKED_COMMIT_AGE: Duration = Duration::from_secs(1);
 
@@ -129,9 +135,20 @@ impl Ledger {
         if let Some(manifest) = self.read_manifest(query_id).await? {
             return self.classify_manifest(manifest).await;
         }
-        let Some(mut running) = running else { return Ok(Lookup::Unknown) };
+        let Some(mut running) = running else { return self.look_up_format_1(query_id).await };
         running.read_latency = running.read_latency.min(self.store.get_uptime() - reread_at);
         Ok(self.look_up_if_expired(&running.header).await?.unwrap_or(Lookup::Running(running)))
+    }
+
+    /// An ID of format 1 is random, and so may seem to have a period.
+    async fn look_up_format_1(&self, query_id: QueryId) -> Result<Lookup> {
+        let key = keys::format_legacy_manifest(query_id);
+        if Period::from_id(query_id).is_some()
+            && let Some(manifest) = self.read_manifest_at(&key, query_id).await?
+        {
+            return self.classify_manifest(manifest).await;
+        }
+        Ok(Lookup::Unknown)
     }
 
     /// Returns `None` until the retention period has passed since the accept. A commit after the
@@ -283,7 +300,17 @@ impl Ledger {
         let Some(key) = &query.latest_checkpoint_key else { return Ok(None) };
         let Some(record) = self.store.get(key, 0).await? else { return Ok(None) };
         // A checkpoint only saves work, so the query restarts without a corrupt one.
-        Ok(decode_record::<()>(key, &record).and_then(|((), body)| decode_body(key, &body)).ok())
+        Ok(decode_record::<StoreTime>(key, &record)
+            .and_then(|(_, body)| decode_body(key, &body))
+            .ok())
+    }
+
+    /// Returns the time since the latest checkpoint was sent. The store may have applied it seconds
+    /// after its driver's death.
+    pub async fn measure_checkpoint_age(&self, query: &RunningQuery) -> Option<Duration> {
+        let key = keys::format_checkpoint(query.header.query_id, query.epoch.number);
+        let (sent_at, _) = decode_record(&key, &self.store.get(&key, 0).await.ok()??).ok()?;
+        Some(self.measure_elapsed(sent_at).min(query.driver_silence + MAX_WRITE_DELAY))
     }
 
     /// Writes a checkpoint. Returns whether the query may have ended: it has an outcome, such as a
@@ -296,7 +323,7 @@ impl Ledger {
     ) -> Result<bool> {
         count_write("checkpoint");
         let key = keys::format_checkpoint(query_id, epoch_number);
-        let record = encode_record(&(), &encode_body(checkpoint));
+        let record = encode_record(&self.get_store_time(), &encode_body(checkpoint));
         let (accept_key, manifest_key) =
             (keys::format_accept(query_id), keys::format_manifest(query_id));
         let ((), (), accepted_at, committed_at) = try_join!(
@@ -325,7 +352,28 @@ impl Ledger {
         if age >= MIN_CHECKED_COMMIT_AGE && !self.is_commit_valid(&winner.header).await? {
             return Err(report_unknown_query(query_id));
         }
+        if winner.header.accepted_by != self.node_id
+            || !matches!(winner.outcome, Outcome::Succeeded(_))
+        {
+            // A crashed node may have left files, which would take their budget until they expire.
+            self.written_files.lock().entry(query_id).or_default().may_have_orphans = true;
+        }
         Ok(Arc::new(winner))
+    }
+
+    /// Commits in one write the queries of one [`crate::create_shared_ids`], in its order. They must
+    /// have no accept record, and no other node may know their IDs.
+    pub async fn commit_shared(&self, manifests: &[Manifest]) -> Result<()> {
+        let query_ids = || manifests.iter().map(|manifest| manifest.header.query_id);
+        let key_id = (query_ids().next().and_then(find_shared_id))
+            .filter(|&key_id| query_ids().eq(list_manifest_ids(key_id)))
+            .ok_or_else(|| Error::internal("the IDs of manifests do not share one key"))?;
+        count_write("manifest");
+        let records: Vec<_> = manifests.iter().map(Manifest::encode).collect();
+        let sizes: Vec<_> = records.iter().map(Bytes::len).collect();
+        let key = keys::format_manifest(key_id);
+        let other = self.store.create(&key, encode_record(&sizes, &records.concat())).await?;
+        other.map_or(Ok(()), |_| Err(report_corruption(&key, "another writer has created it")))
     }
 
     /// Returns the latest error of a manifest's write since the last call, unless the store was full
@@ -370,15 +418,29 @@ impl Ledger {
         self.store.get_url(&keys::format_manifest(query_id))
     }
 
-    /// Returns the manifest with its modification time.
-    pub(crate) async fn read_manifest(
+    /// Returns the manifest, even if it has expired, with its modification time.
+    pub async fn read_manifest(&self, query_id: QueryId) -> Result<Option<(Manifest, StoreTime)>> {
+        self.read_manifest_at(&keys::format_manifest(query_id), query_id).await
+    }
+
+    pub(crate) async fn read_manifest_at(
         &self,
+        key: &str,
         query_id: QueryId,
     ) -> Result<Option<(Manifest, StoreTime)>> {
-        let key = keys::format_manifest(query_id);
-        let Some(record) = self.store.get_manifest_object(&key).await? else { return Ok(None) };
+        let Some(object) = self.store.get_manifest_object(key).await? else { return Ok(None) };
         self.result_fences.lock().remove(&query_id);
-        Ok(Some((decode_manifest(&key, &record.bytes)?, record.modified_at)))
+        let mut record = object.bytes;
+        if let Some(key_id) = find_shared_id(query_id)
+            // An ID of format 1 may seem to be shared, and has a plain manifest.
+            && let Ok((sizes, body)) = decode_record::<Vec<u32>>(key, &record)
+        {
+            let index = list_manifest_ids(key_id).take_while(|&id| id != query_id).count();
+            let Some(&size) = sizes.get(index) else { return Ok(None) };
+            let start: usize = sizes[..index].iter().map(|&size| size as usize).sum();
+            record = body.slice_ref(body.get(start..start + size as usize).unwrap_or_default());
+        }
+        Ok(Some((decode_manifest(key, &record)?, object.modified_at)))
     }
 
     async fn classify_manifest(
@@ -427,7 +489,11 @@ impl Manifest {
             Outcome::Succeeded(result) => &result.inline[..],
             Outcome::Failed(_) | Outcome::Cancelled(_) => &[],
         };
-        encode_record(self, body)
+        match Period::from_id(self.header.query_id) {
+            Some(_) => encode_record(self, body),
+            // The query's driver is of an earlier format, and must learn of a cancellation.
+            None => encode_with_version(LEGACY_VERSION, self, body),
+        }
     }
 
     /// The inverse of [`Self::encode`].

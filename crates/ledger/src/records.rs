@@ -5,8 +5,8 @@ use std::ops::{Add, Sub};
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use shoal_core::{Error, NodeId, Priority, QueryId, RequiredGrants, Snapshots};
+use serde::{Deserialize, Deserializer, Serialize};
+use shoal_core::{Error, ErrorKind, NodeId, Priority, QueryId, RequiredGrants, Snapshots};
 
 /// Unix time in microseconds, by the object store's clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -65,7 +65,7 @@ pub struct QueryHeader {
     /// How long the outcome stays readable. `None` in a record that a node of format 1 wrote.
     #[serde(default)]
     pub retention: Option<Duration>,
-    /// The query log keeps the query's row for at least this many days, whichever node ends it.
+    /// The query log keeps the query's row for this many days, whichever node ends it.
     #[serde(default)]
     pub query_log_days: u32,
     /// The build that planned the query. No other build may run its graph.
@@ -153,9 +153,21 @@ pub enum Outcome {
     /// With rows.
     Succeeded(SavedResult),
     /// With an error.
-    Failed(#[serde(with = "crate::stored_error")] Error),
+    Failed(#[serde(deserialize_with = "deserialize_error")] Error),
     /// At a client's request.
     Cancelled(Error),
+}
+
+/// Format 2 has an approximate `kind` beside some values of `exact_kind`.
+fn deserialize_error<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Error, D::Error> {
+    #[derive(Deserialize)]
+    struct StoredError {
+        kind: ErrorKind,
+        exact_kind: Option<ErrorKind>,
+        message: String,
+    }
+    let StoredError { kind, exact_kind, message } = StoredError::deserialize(deserializer)?;
+    Ok(Error { kind: exact_kind.unwrap_or(kind), message })
 }
 
 /// The rows of a result, as Arrow IPC streams: either `files` in order, or `inline`.
@@ -179,6 +191,8 @@ pub struct ResultFile {
     pub row_count: u64,
     /// The size of the object.
     pub byte_count: u64,
+    /// The size of the stream, if the object is a zstd frame of it.
+    pub decoded_bytes: Option<u64>,
     /// The XXH3-64 hash of the object, in hexadecimal.
     pub checksum: String,
 }

@@ -7,18 +7,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{Either, FutureExt, select};
+use futures::stream::{self, Stream};
 use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_retry::{RetryPolicy, send_with_retries};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::write_fence::WriteFence;
-use crate::{ListEntry, RecordStore, StoreTime, StoredObject, keys};
+use crate::{ListEntry, PAGE_SIZE, RecordStore, StoreTime, StoredObject, keys};
 
 /// An operation that has not succeeded after this time, plus its transfer time, fails.
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(8);
 /// A listing or a bulk delete may take many requests.
 const BULK_OPERATION_TIMEOUT: Duration = Duration::from_secs(300);
+/// Delete markers can delay one page of a listing by minutes.
+const PAGE_HEDGE_DELAY: Duration = Duration::from_secs(30);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
 const LATENCY_RESOLUTION: Duration = Duration::from_millis(10);
 const INITIAL_LATENCY: Duration = Duration::from_millis(70);
@@ -28,6 +31,8 @@ const TRANSFER_BYTES_PER_SECOND: f64 = 20e6;
 const MAX_CONCURRENT_MANIFEST_READS: usize = 64;
 /// Stalled reads of one key leave the remaining permits to other keys.
 const MAX_CONCURRENT_READS_PER_MANIFEST: usize = 48;
+/// Further permits for the manifests whose probe was answered, which stalled keys cannot take.
+const MAX_CONCURRENT_PROBED_READS: usize = 8;
 /// A queued read checks after this time, and then at doubling intervals, that it needs a permit.
 const FIRST_QUEUE_CHECK_DELAY: Duration = Duration::from_secs(1);
 
@@ -37,6 +42,7 @@ pub(crate) struct HedgedStore {
     read_latency: MeanLatency,
     write_latency: MeanLatency,
     manifest_permits: Semaphore,
+    probed_manifest_permits: Semaphore,
     manifest_hedge_permits: Semaphore,
     manifest_retry_permits: Semaphore,
     manifest_permits_by_key: Mutex<BTreeMap<String, Arc<Semaphore>>>,
@@ -52,6 +58,7 @@ impl HedgedStore {
             read_latency: MeanLatency::new(),
             write_latency: MeanLatency::new(),
             manifest_permits: Semaphore::new(MAX_CONCURRENT_MANIFEST_READS),
+            probed_manifest_permits: Semaphore::new(MAX_CONCURRENT_PROBED_READS),
             manifest_hedge_permits: Semaphore::new(MAX_CONCURRENT_MANIFEST_READS),
             manifest_retry_permits: Semaphore::new(MAX_CONCURRENT_MANIFEST_READS),
             manifest_permits_by_key: Mutex::default(),
@@ -100,11 +107,13 @@ impl HedgedStore {
     /// later request holds a retry permit while it is in flight.
     pub(crate) async fn get_manifest_object(&self, key: &str) -> Result<Option<StoredObject>> {
         let key_semaphore = self.get_key_semaphore(key);
-        let permits =
-            async { (key_semaphore.acquire().await, self.manifest_permits.acquire().await) };
-        let permits = match select(pin!(permits), pin!(self.wait_until_absent(key))).await {
+        let permits = async {
+            (key_semaphore.acquire().await.ok(), self.manifest_permits.acquire().await.ok())
+        };
+        let permits = match select(pin!(permits), pin!(self.acquire_after_probe(key))).await {
             Either::Left((permits, _)) => Mutex::new(Some(permits)),
-            Either::Right((absence, _)) => return absence.map(|()| None),
+            Either::Right((Ok(Some(permit)), _)) => Mutex::new(Some((None, Some(permit)))),
+            Either::Right((absence, _)) => return absence.map(|_| None),
         };
         let hedge_budget = Some(HedgeBudget {
             semaphore: &self.manifest_hedge_permits,
@@ -129,17 +138,20 @@ impl HedgedStore {
         Arc::clone(semaphores.entry(key.to_owned()).or_insert_with(create_semaphore))
     }
 
-    /// Completes if the object does not exist or the store fails. It reads no body.
-    async fn wait_until_absent(&self, key: &str) -> Result<()> {
+    /// Returns a permit once a probe has found the object, or `None` if it does not exist. The probes
+    /// read no body, and continue during the wait, so that an outage ends it.
+    async fn acquire_after_probe(&self, key: &str) -> Result<Option<SemaphorePermit<'_>>> {
         let mut delay = FIRST_QUEUE_CHECK_DELAY;
-        loop {
-            self.store.sleep(delay).await;
-            let probe = || self.store.get_modification_time(key);
-            if self.run(key, OPERATION_TIMEOUT / 4, OPERATION_TIMEOUT, probe).await?.is_none() {
-                return Ok(());
-            }
+        let mut permit = pin!(self.probed_manifest_permits.acquire());
+        self.store.sleep(delay).await;
+        let probe = || self.store.get_modification_time(key);
+        while self.run(key, OPERATION_TIMEOUT / 4, OPERATION_TIMEOUT, probe).await?.is_some() {
             delay = OPERATION_TIMEOUT.min(2 * delay);
+            if let Either::Left((permit, _)) = select(&mut permit, self.store.sleep(delay)).await {
+                return Ok(permit.ok());
+            }
         }
+        Ok(None)
     }
 
     pub(crate) async fn get_modification_time(&self, key: &str) -> Result<Option<StoreTime>> {
@@ -193,7 +205,7 @@ impl HedgedStore {
         value: Bytes,
         fence: &WriteFence,
     ) -> Result<Option<Bytes>> {
-        self.verify_conditional_writes().await?;
+        self.verify_conditional_writes(key).await?;
         let write = || async {
             fence.begin_write()?;
             let result = self.store.create(key, value.clone()).await;
@@ -221,7 +233,7 @@ impl HedgedStore {
 
     /// Fails unless the store refuses to create the cluster record again, or has done so before.
     /// Only a failed precondition counts as a refusal, and throttling or a conflict does not.
-    async fn verify_conditional_writes(&self) -> Result<()> {
+    pub(crate) async fn verify_conditional_writes(&self, key: &str) -> Result<()> {
         let Some(record) = self.unverified_cluster_record.lock().clone() else { return Ok(()) };
         let create = || async {
             match self.store.create(keys::CLUSTER, record.clone()).await {
@@ -229,7 +241,7 @@ impl HedgedStore {
                 result => result.map(|()| false),
             }
         };
-        if !self.run(keys::CLUSTER, OPERATION_TIMEOUT / 4, 2 * OPERATION_TIMEOUT, create).await? {
+        if !self.run(key, OPERATION_TIMEOUT / 4, 2 * OPERATION_TIMEOUT, create).await? {
             let message = format!(
                 "the store of {} overwrote an object despite If-None-Match, so it cannot hold a ledger",
                 self.get_url(keys::CLUSTER)
@@ -250,7 +262,8 @@ impl HedgedStore {
     pub(crate) async fn delete(&self, keys: &[String]) -> Result<()> {
         let Some(first_key) = keys.first() else { return Ok(()) };
         let delete = || self.store.delete(keys);
-        self.run(first_key, OPERATION_TIMEOUT / 4, OPERATION_TIMEOUT, delete).await
+        let mut policy = RequestPolicy { is_deletion: true, ..self.create_policy() };
+        policy.send_requests(first_key, OPERATION_TIMEOUT / 4, OPERATION_TIMEOUT, delete).await
     }
 
     /// Lists a directory that holds up to a few thousand objects.
@@ -270,6 +283,28 @@ impl HedgedStore {
     pub(crate) async fn list_bulk(&self, directory: &str) -> Result<Vec<ListEntry>> {
         let list = || self.list_once(directory);
         self.run(directory, BULK_OPERATION_TIMEOUT / 2, BULK_OPERATION_TIMEOUT, list).await
+    }
+
+    /// Lists the keys after `start_after`. Each page is retried by itself.
+    pub(crate) fn list_pages(
+        &self,
+        directory: &str,
+        start_after: String,
+    ) -> impl Stream<Item = Result<Vec<ListEntry>>> {
+        stream::try_unfold(Some(start_after), move |start_after| async move {
+            let Some(start_after) = start_after else { return Ok(None) };
+            let list = || self.store.list_page(directory, &start_after);
+            let mut page =
+                self.run(directory, PAGE_HEDGE_DELAY, BULK_OPERATION_TIMEOUT, list).await?;
+            let last_key = page.get(PAGE_SIZE - 1).map(|entry| entry.key.clone());
+            page.retain(keys::is_ledger_object);
+            Ok(Some((page, last_key)))
+        })
+    }
+
+    pub(crate) async fn list_directories(&self, directory: &str) -> Result<Vec<String>> {
+        let list = || self.store.list_directories(directory);
+        self.run(directory, PAGE_HEDGE_DELAY, BULK_OPERATION_TIMEOUT, list).await
     }
 
     /// Lists a directory that has few objects, but whose delete markers may delay the reply by
@@ -308,7 +343,7 @@ impl HedgedStore {
         select(removal, self.store.sleep(BULK_OPERATION_TIMEOUT)).await;
     }
 
-    /// Every listing passes through here, so no other code sees an object of another writer.
+    /// Like [`Self::list_pages`], it lets no other code see an object of another writer.
     async fn list_once(&self, directory: &str) -> Result<Vec<ListEntry>> {
         let mut entries = self.store.list(directory).await?;
         entries.retain(keys::is_ledger_object);
@@ -327,7 +362,12 @@ impl HedgedStore {
 
     fn create_policy(&self) -> RequestPolicy<'_> {
         let is_hedging_enabled = self.is_hedging_enabled;
-        RequestPolicy { store: &*self.store, is_hedging_enabled, hedge_budget: None }
+        RequestPolicy {
+            store: &*self.store,
+            is_hedging_enabled,
+            is_deletion: false,
+            hedge_budget: None,
+        }
     }
 }
 
@@ -336,6 +376,7 @@ impl HedgedStore {
 struct RequestPolicy<'a> {
     store: &'a dyn RecordStore,
     is_hedging_enabled: bool,
+    is_deletion: bool,
     hedge_budget: Option<HedgeBudget<'a>>,
 }
 
@@ -355,6 +396,13 @@ impl HedgeBudget<'_> {
 }
 
 impl RequestPolicy<'_> {
+    /// A client would take the store's refusal of this node for its query's fault. No client waits
+    /// for a deletion, or for the requests of a starting node, which exits after a refusal.
+    fn hides_refusal(&self, key: &str, error: &Error) -> bool {
+        let is_startup = key.is_empty() || key == keys::CLUSTER || key.starts_with(keys::MEMBERS);
+        error.kind.may_be_node_local() && !is_startup && !self.is_deletion
+    }
+
     async fn run_measured<T, F: Future<Output = Result<T>>>(
         mut self,
         latency: &MeanLatency,
@@ -379,7 +427,7 @@ impl RequestPolicy<'_> {
         send_request: impl Fn() -> F,
     ) -> Result<T> {
         match send_with_retries(self, hedge_delay, timeout, send_request).await {
-            Err(error) if error.kind.is_transient() => {
+            Err(error) if error.kind.is_transient() || self.hides_refusal(key, &error) => {
                 let message =
                     format!("ledger request for {} failed: {error}", self.store.get_url(key));
                 Err(Error::new(ErrorKind::Unavailable, message))

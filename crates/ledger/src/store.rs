@@ -8,6 +8,9 @@ use shoal_core::{Error, Result};
 
 use crate::StoreTime;
 
+/// The most keys that S3 lists or deletes in one request.
+pub const PAGE_SIZE: usize = 1000;
+
 /// An object store with read-after-write consistency, and a monotonic clock.
 ///
 /// Each call is one request, without retries. A request may hang, and a write that returns an
@@ -44,6 +47,12 @@ pub trait RecordStore: Send + Sync {
 
     /// Returns all objects under `directory`, at any depth.
     async fn list(&self, directory: &str) -> Result<Vec<ListEntry>>;
+
+    /// Returns, in key order, the first [`PAGE_SIZE`] objects of [`Self::list`] after `start_after`.
+    async fn list_page(&self, directory: &str, start_after: &str) -> Result<Vec<ListEntry>>;
+
+    /// Returns the names of the directories directly in `directory`.
+    async fn list_directories(&self, directory: &str) -> Result<Vec<String>>;
 
     /// Returns the key of any object that is not empty. Directory markers are empty.
     async fn find_any_key(&self) -> Result<Option<String>>;

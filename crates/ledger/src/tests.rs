@@ -1,6 +1,6 @@
 //! Retention and idempotency keys, on a store whose clocks the tests move.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -96,6 +96,17 @@ impl RecordStore for TestStore {
         Ok(entries.collect())
     }
 
+    async fn list_page(&self, directory: &str, start_after: &str) -> Result<Vec<ListEntry>> {
+        let entries = self.list(directory).await?.into_iter();
+        Ok(entries.filter(|entry| *entry.key > *start_after).take(PAGE_SIZE).collect())
+    }
+
+    async fn list_directories(&self, directory: &str) -> Result<Vec<String>> {
+        let entries = self.list(directory).await?;
+        let names = entries.iter().filter_map(|it| it.key.split('/').nth(1).map(String::from));
+        Ok(BTreeSet::from_iter(names).into_iter().collect())
+    }
+
     async fn find_any_key(&self) -> Result<Option<String>> {
         Ok(self.world.lock().objects.keys().next().cloned())
     }
@@ -158,7 +169,8 @@ impl TestNode {
     fn create_header(&self, number: u128, retention: Option<Duration>) -> QueryHeader {
         let accepted_at_micros = self.store.get_wall_time().as_micros() as u64;
         QueryHeader {
-            query_id: retention.map_or(QueryId(number), |it| create_query_id(number, it)),
+            query_id: retention
+                .map_or(QueryId(number), |it| self.ledger.create_query_id(number as u64, it, 7)),
             user: String::new(),
             sql: String::new(),
             parameters: Vec::new(),
@@ -207,18 +219,12 @@ impl TestNode {
 
     /// Collects garbage with the shortest retention, and then looks the query up.
     fn is_readable(&self, query_id: QueryId) -> bool {
-        block_on(self.ledger.collect_garbage(MINUTE)).unwrap();
+        block_on(self.ledger.collect_garbage(MINUTE, &())).unwrap();
         matches!(block_on(self.ledger.look_up(query_id)).unwrap(), Lookup::Finished(_))
     }
 
-    /// Writes the watermark of a collection by a node of format 1.
-    fn write_format_1_watermark(&self, retention: Duration) {
-        let key = format!("watermarks/{}", (self.ledger.get_store_time() - retention).0);
-        block_on(self.store.put(&key, Bytes::new())).unwrap();
-    }
-
-    fn record_retention(&self, retention: Duration) {
-        block_on(self.ledger.record_retention(retention)).unwrap();
+    fn write_file(&self, query_id: QueryId) -> Result<ResultFile> {
+        block_on(self.ledger.write_result_file(query_id, ResultChunk::new(vec![0; 10].into(), 1)))
     }
 
     fn count_objects(&self, directory: &str) -> usize {
@@ -238,23 +244,6 @@ fn each_result_is_kept_for_its_own_retention_from_its_commit() {
     node.advance_time(MINUTE);
     assert!(!node.is_readable(long_id));
     assert_eq!(node.count_objects("results"), 0);
-}
-
-#[test]
-fn expired_manifest_of_a_crashed_driver_is_kept_for_a_limited_time() {
-    let node = TestNode::start_first();
-    for (crashed_id, age, expected_count) in [(2, 2 * MINUTE, 0), (1, HOUR, 0), (1, 2 * MINUTE, 1)]
-    {
-        let query_id = node.run_query(age.as_millis() + crashed_id as u128, Some(MINUTE));
-        node.advance_time(age);
-        let crashed_drivers = [(NodeId(crashed_id), StoreTime::default())];
-        block_on(
-            node.ledger.collect_garbage_except(MINUTE, CrashedDrivers::Listed(&crashed_drivers)),
-        )
-        .unwrap();
-        assert_eq!(node.count_objects("results"), expected_count);
-        assert!(matches!(block_on(node.ledger.look_up(query_id)), Ok(Lookup::Unknown)));
-    }
 }
 
 /// Returns a query whose period has passed since its accept, but not since its commit.
@@ -280,12 +269,14 @@ fn lookup_that_is_paused_across_a_commit_finds_the_result() {
 }
 
 #[test]
-fn collection_that_is_paused_across_a_commit_keeps_the_result() {
+fn files_are_kept_for_as_long_as_their_manifest() {
     let node = TestNode::start_first();
-    commit_slow_query(&node);
-    node.store.world.lock().stale_read_count = 1;
-    block_on(node.ledger.collect_garbage(MINUTE)).unwrap();
-    assert_eq!(node.count_objects("results"), 2);
+    let query_id = commit_slow_query(&node).query_id;
+    for (delay, expected_count) in [(MINUTE, 1), (MINUTE, 1), (HOUR, 0)] {
+        node.advance_time(delay);
+        assert_eq!(node.is_readable(query_id), expected_count == 1);
+        assert_eq!(node.count_objects("files"), expected_count);
+    }
 }
 
 #[test]
@@ -352,7 +343,7 @@ fn node_with_a_slow_wall_clock_sees_no_record_that_follows_a_collection() {
         let driver = TestNode::start_first();
         let mut header = driver.create_header(1, Some(MINUTE));
         driver.commit_query(&header).unwrap();
-        driver.advance_time(2 * MINUTE);
+        driver.advance_time(3 * MINUTE);
         driver.store.world.lock().is_full_until_deletion = is_full;
         assert!(!driver.is_readable(header.query_id));
 
@@ -391,7 +382,7 @@ fn superseded_deletion_marks_are_collected() {
         node.advance_time(HOUR);
         assert!(!node.is_readable(query_id));
     }
-    assert_eq!(node.count_objects("deletions"), 2);
+    assert_eq!(node.count_objects("deletions"), 1);
 }
 
 #[test]
@@ -437,7 +428,7 @@ fn drivers_silence_is_measured_across_a_backward_step_of_the_stores_clock() {
 #[test]
 fn full_store_is_collected() {
     let node = TestNode::start_first();
-    let query_ids = [node.run_query(1, Some(MINUTE)), node.run_query(2, None)];
+    let query_ids = [node.run_query(1, Some(MINUTE)), node.run_query(2, Some(HOUR))];
     node.store.world.lock().is_full = true;
     node.advance_time(DAY + MINUTE);
     assert!(!query_ids.iter().any(|&id| node.is_readable(id)));
@@ -445,73 +436,22 @@ fn full_store_is_collected() {
 }
 
 #[test]
-#[should_panic(expected = "LOSS-8: the store stays full for a day")]
-fn full_store_frees_an_expired_result_of_format_1_after_the_last_watermark() {
-    let node = TestNode::start_first();
-    node.write_format_1_watermark(MINUTE);
-    node.advance_time(MINUTE);
-    let query_id = node.run_query(1, None);
-    node.store.world.lock().is_full = true;
-    node.advance_time(HOUR);
-    assert!(!node.is_readable(query_id), "LOSS-8: the store stays full for a day");
-}
-
-#[test]
-fn result_of_format_1_is_kept_for_the_retention_that_its_watermarks_show() {
-    let node = TestNode::start_first();
-    node.write_format_1_watermark(30 * DAY);
-    let query_id = node.run_query(1, None);
-    node.record_retention(MINUTE);
-    node.advance_time(30 * DAY);
-    assert!(node.is_readable(query_id));
-    node.advance_time(MINUTE);
-    assert!(!node.is_readable(query_id));
-}
-
-#[test]
 fn result_of_format_1_is_kept_for_the_longest_recorded_retention() {
     let node = TestNode::start_first();
-    node.write_format_1_watermark(MINUTE);
-    let query_id = node.run_query(1, None);
-    node.record_retention(30 * DAY);
-    node.record_retention(MINUTE);
+    // The ID seems to be of format 3.
+    let query_id = node.run_query(create_query_id(1, StoreTime(0), MINUTE, 0).0, None);
+    let mut world = node.store.world.lock();
+    let manifest = world.objects.remove(&keys::format_manifest(query_id)).unwrap();
+    world.objects.insert(keys::format_legacy_manifest(query_id), manifest);
+    drop(world);
+    for key in ["retentions/2592000", "retentions/60"] {
+        block_on(node.store.put(key, Bytes::new())).unwrap();
+    }
     node.advance_time(30 * DAY);
     assert!(node.is_readable(query_id));
     node.advance_time(MINUTE);
     assert!(!node.is_readable(query_id));
     assert_eq!(node.count_objects("results"), 0);
-}
-
-#[test]
-fn watermark_shows_only_the_retention_of_earlier_results() {
-    let node = TestNode::start_first();
-    let earlier_id = node.run_query(1, None);
-    node.advance_time(MINUTE / 2);
-    node.write_format_1_watermark(MINUTE);
-    node.advance_time(MINUTE / 2);
-    let later_id = node.run_query(2, None);
-    node.record_retention(MINUTE);
-    for _ in 0..24 * 60 {
-        node.advance_time(MINUTE);
-        assert!(!node.is_readable(earlier_id) && node.is_readable(later_id));
-    }
-    node.advance_time(MINUTE);
-    assert!(!node.is_readable(later_id));
-}
-
-#[test]
-fn first_node_of_format_2_deletes_no_result_of_unknown_retention() {
-    let node = TestNode::start_first();
-    let query_id = node.run_query(1, None);
-    node.advance_time(2 * DAY);
-    node.record_retention(MINUTE);
-    node.advance_time(23 * HOUR);
-    assert!(node.is_readable(query_id));
-    node.advance_time(DAY);
-    block_on(node.store.put(&format!("members/{}_test", NodeId(2)), Bytes::new())).unwrap();
-    assert!(node.is_readable(query_id));
-    node.advance_time(HOUR);
-    assert!(!node.is_readable(query_id));
 }
 
 #[test]
@@ -589,11 +529,13 @@ fn expired_query_frees_its_key_while_deletions_are_refused() {
 }
 
 #[test]
-fn concurrent_submissions_of_a_key_get_one_id() {
+fn concurrent_submissions_of_a_key_get_one_id_across_a_step_of_the_stores_clock() {
     let node = TestNode::start_first();
     let keys =
         [1, 2].map(|number| (number, block_on(node.ledger.look_up_key(KEY_HASH)).unwrap().0));
     let [first_id, second_id] = keys.map(|(number, mut key)| {
+        node.store.world.lock().store_offset += DAY;
+        let node = node.start_peer();
         let mut header = node.create_header(number, Some(MINUTE));
         block_on(node.ledger.bind_key(&mut key, &mut header)).unwrap();
         header.query_id
@@ -602,18 +544,64 @@ fn concurrent_submissions_of_a_key_get_one_id() {
 }
 
 #[test]
-fn key_has_the_id_of_format_1_once_while_such_a_node_runs() {
+fn shared_manifest_serves_each_of_its_queries_until_it_expires() {
     let node = TestNode::start_first();
-    block_on(node.store.put(&format!("members/{}_test", NodeId(2)), Bytes::new())).unwrap();
-    assert_eq!(node.run_keyed_query(1), KEY_HASH);
-    node.advance_time(2 * MINUTE);
-    assert_ne!(node.run_keyed_query(2), KEY_HASH);
+    let header = node.create_header(1, Some(HOUR));
+    let query_ids = create_shared_ids(header.query_id, MAX_SHARED_MANIFESTS);
+    let manifests = Vec::from_iter(query_ids.iter().zip(0..).map(|(&query_id, size)| Manifest {
+        header: QueryHeader { query_id, ..header.clone() },
+        driver: NodeId(1),
+        outcome: Outcome::Succeeded(SavedResult {
+            inline: vec![7; size].into(),
+            ..Default::default()
+        }),
+    }));
+    assert!(block_on(node.ledger.commit_shared(&manifests[1..])).is_err());
+    block_on(node.ledger.commit_shared(&manifests)).unwrap();
+
+    let period = Period::from_id(header.query_id).unwrap();
+    assert_eq!(block_on(node.ledger.list_finished_queries(period)).unwrap(), query_ids);
+    for manifest in manifests {
+        let lookup = block_on(node.ledger.look_up(manifest.header.query_id));
+        assert!(matches!(lookup, Ok(Lookup::Finished(stored)) if *stored == manifest));
+    }
+    assert_eq!(node.count_objects("results"), 1);
+    node.advance_time(2 * HOUR);
+    assert!(!node.is_readable(query_ids[3]) && node.count_objects("results") == 0);
 }
 
 #[test]
-fn query_id_holds_its_retention_in_whole_minutes() {
-    assert_eq!(parse_retention_hint(create_query_id(u128::MAX, MINUTE / 2 * 3)), Some(2 * MINUTE));
-    assert!((0..10_000).all(|number| parse_retention_hint(QueryId(number << 60)).is_none()));
+fn files_of_all_nodes_stay_within_their_limit_and_expiry_frees_it() {
+    let first = TestNode::start_first();
+    let nodes = [1, 2, 3].map(|id| {
+        let ledger = Ledger::new(NodeId(id), Arc::new(first.store.clone()));
+        block_on(ledger.register_member(&format!("{}_test", NodeId(id)))).unwrap();
+        TestNode { ledger: ledger.with_file_limit(Some(10_000)), store: first.store.clone() }
+    });
+    for _ in 0..2 {
+        let query_id = first.run_query(1, Some(MINUTE));
+        let files = nodes.iter().cycle().take(1000).flat_map(|node| node.write_file(query_id));
+        assert!((7500..=10_000).contains(&files.map(|file| file.byte_count).sum::<u64>()));
+        assert_eq!(nodes[0].write_file(query_id).unwrap_err().kind, ErrorKind::LimitExceeded);
+        first.advance_time(MINUTE * 5 / 2);
+        assert!(!first.is_readable(query_id));
+        for node in &nodes {
+            block_on(node.ledger.register_member(&format!("{}_test", node.ledger.node_id)))
+                .unwrap();
+        }
+    }
+}
+
+#[test]
+fn query_id_holds_its_retention_rounded_up() {
+    for (retention, expected) in
+        [(MINUTE * 3 / 2, 2 * MINUTE), (DAY + MINUTE, DAY + HOUR), (18_000 * DAY, 18_048 * DAY)]
+    {
+        let query_id = create_query_id(u64::MAX, StoreTime(61_000_000), retention, 90);
+        let period = Period::from_id(query_id).unwrap();
+        assert_eq!((period.get_start(), period.get_retention()), (StoreTime(60_000_000), expected));
+        assert_eq!(parse_log_days(query_id), Some(90));
+    }
 }
 
 #[test]
@@ -625,12 +613,8 @@ fn full_store_loses_only_the_unpinned_files_of_the_largest_result() {
         header.query_id
     });
     let ledger = &node.ledger;
-    let write_file = |query_id, size_bytes| {
-        let chunk = ResultChunk { ipc: vec![0; size_bytes].into(), row_count: 1 };
-        block_on(ledger.write_result_file(query_id, chunk))
-    };
-    let [small, pinned, unpinned] = [(small_id, 10), (large_id, 20), (large_id, 20)]
-        .map(|(query_id, size_bytes)| write_file(query_id, size_bytes).unwrap());
+    let [small, pinned, unpinned] =
+        [small_id, large_id, large_id].map(|id| node.write_file(id).unwrap());
     ledger.pin_result_file(large_id, &pinned).unwrap();
 
     ledger.discard_largest_result();
@@ -650,15 +634,14 @@ fn full_store_loses_only_the_unpinned_files_of_the_largest_result() {
         // No further driver may get a key of a discarded result, even one that is pinned.
         assert_eq!(ledger.pin_result_file(query_id, &file).is_ok(), query_id == small_id);
     }
-    assert!(write_file(large_id, 1).is_err());
+    assert!(node.write_file(large_id).is_err());
 }
 
 /// Returns the proposal of a driver to which `writer` has sent the key of its only file.
 fn pin_result(writer: &TestNode) -> (Manifest, ResultFile) {
     let header = writer.create_header(1, Some(HOUR));
     writer.accept_query(&header);
-    let chunk = ResultChunk { ipc: vec![0; 10].into(), row_count: 1 };
-    let file = block_on(writer.ledger.write_result_file(header.query_id, chunk)).unwrap();
+    let file = writer.write_file(header.query_id).unwrap();
     writer.ledger.pin_result_file(header.query_id, &file).unwrap();
     let result = SavedResult { row_count: 1, files: vec![file.clone()], inline: Bytes::new() };
     (Manifest { header, driver: NodeId(1), outcome: Outcome::Succeeded(result) }, file)
@@ -683,7 +666,7 @@ fn pinned_file_of_a_refused_commit_is_deleted_and_never_committed() {
     writer.store.world.lock().is_full = false;
     assert!(writer.ledger.pin_result_file(manifest.header.query_id, &file).is_err());
     assert!(driver.ledger.commit(manifest).now_or_never().is_none());
-    assert_eq!(writer.count_objects("results"), 0);
+    assert_eq!(writer.count_objects("results") + writer.count_objects("files"), 0);
 }
 
 #[test]
@@ -729,20 +712,8 @@ fn pinned_file_is_kept_while_any_driver_is_not_fenced() {
 }
 
 #[test]
-fn failure_is_stored_with_a_sqlstate_that_format_1_knows() {
-    let header = TestNode::start_first().create_header(1, Some(HOUR));
-    for (sqlstate, expected) in [
-        ("22007", "22P02"),
-        ("2201B", "22000"),
-        ("42804", "42000"),
-        ("22012", "22012"),
-        ("57P02", "57P02"),
-    ] {
-        let outcome = Outcome::Failed(Error::new(sqlstate.to_owned().into(), "message"));
-        let manifest = Manifest { header: header.clone(), driver: NodeId(1), outcome };
-        let (record, _) =
-            codec::decode_record::<serde_json::Value>("key", &manifest.encode()).unwrap();
-        assert_eq!(record["outcome"]["failed"]["kind"], expected);
-        assert_eq!(Manifest::decode(&manifest.encode()).unwrap(), manifest);
-    }
+fn failure_of_format_2_has_its_exact_sqlstate() {
+    let stored = r#"{"failed": {"kind": "22P02", "exact_kind": "22007", "message": ""}}"#;
+    let expected = Outcome::Failed(Error::new("22007".to_owned().into(), ""));
+    assert_eq!(serde_json::from_str::<Outcome>(stored).unwrap(), expected);
 }

@@ -1,5 +1,6 @@
 //! Deletes the result files that this node wrote in vain: for a query that then failed, or in an
-//! attempt that lost. Those of a node that crashed are left to expire, unless the store is full.
+//! attempt that lost. The node that commits a failure, or another driver's query, deletes those of
+//! crashed nodes too.
 //!
 //! A full store refuses the manifest that would make a query's files garbage. So the key of a file
 //! leaves its writer only once the file is *pinned*. No manifest can name any other file, and its
@@ -14,7 +15,6 @@ use futures::StreamExt;
 use futures::future::join_all;
 use shoal_core::{Error, ErrorKind, NodeId, QueryId, Result};
 
-use crate::collection::DELETE_BATCH_SIZE;
 use crate::{Ledger, Lookup, MIN_RETENTION, Outcome, ResultFile, RunningQuery};
 
 /// The time after a query's last write, and between later checks. An abandoned request ends in it.
@@ -35,6 +35,7 @@ pub(crate) struct QueryFiles {
     /// The size of every other file, by key.
     unpinned_sizes: BTreeMap<String, u64>,
     is_discarded: bool,
+    pub(crate) may_have_orphans: bool,
 }
 
 impl Ledger {
@@ -126,18 +127,18 @@ impl Ledger {
                     Outcome::Failed(_) | Outcome::Cancelled(_) => BTreeSet::new(),
                 };
                 let own_keys = files.pinned_keys.iter().chain(files.unpinned_sizes.keys());
-                let mut keys = match files.is_discarded {
+                let mut keys = match files.is_discarded || files.may_have_orphans {
                     true => self.list_result_files(query_id).await?,
                     false => own_keys.cloned().collect(),
                 };
                 keys.retain(|key| !used.contains(key));
-                self.delete_files(keys).await?;
+                self.delete_keys(keys).await?;
             }
             Lookup::Running(query) if files.is_discarded => {
-                self.delete_files(files.unpinned_sizes.into_keys().collect()).await?;
+                self.delete_keys(files.unpinned_sizes.into_keys().collect()).await?;
                 if !files.pinned_keys.is_empty() && self.fence_drivers(&query, fence_driver).await?
                 {
-                    self.delete_files(files.pinned_keys.into_iter().collect()).await?;
+                    self.delete_keys(files.pinned_keys.into_iter().collect()).await?;
                 }
                 fail_query(query, report_full_store());
                 return Ok(());
@@ -168,13 +169,6 @@ impl Ledger {
         let (query_id, drivers) = (query.header.query_id, self.list_drivers(query).await?);
         let replies = join_all(drivers.into_iter().map(|it| fence_driver(it, query_id))).await;
         Ok(!replies.contains(&false) && matches!(self.look_up(query_id).await?, Lookup::Running(_)))
-    }
-
-    pub(crate) async fn delete_files(&self, keys: Vec<String>) -> Result<()> {
-        for batch in keys.chunks(DELETE_BATCH_SIZE) {
-            self.store.delete(batch).await?;
-        }
-        Ok(())
     }
 }
 

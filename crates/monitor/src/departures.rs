@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -35,11 +34,6 @@ impl RecentMembers {
         let (mut recent, now_micros) = (self.0.lock(), get_unix_micros());
         recent.extend(members.iter().map(|&(id, address)| (id, (address, now_micros))));
         recent.retain(|_, (_, listed_micros)| *listed_micros + RETENTION_MICROS > now_micros);
-    }
-
-    pub(crate) fn was_listed_within(&self, node_id: NodeId, period: Duration) -> bool {
-        let oldest_micros = get_unix_micros().saturating_sub(period.as_micros() as u64);
-        self.0.lock().get(&node_id).is_some_and(|&(_, listed_micros)| listed_micros > oldest_micros)
     }
 
     /// Returns the recent members and the nodes of `replicas` that are not among `members`.

@@ -10,11 +10,10 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use shoal_core::{AttemptProfile, ErrorKind, NodeId, QueryId, QueryProfile, WorkloadClass};
-use shoal_ledger::{Manifest, QueryHeader, StoreTime};
-use tokio::time::Instant;
+use shoal_ledger::{Manifest, QueryHeader, StoreTime, create_query_id, parse_log_days};
+use tokio::sync::{Notify, watch};
 
 use crate::latency::{LATENCY_METRIC, LatencySeries, MINUTE_MICROS, RETENTION_MICROS, round_down};
-use crate::log_files::FileStem;
 use crate::record::{QueryRecord, RecordState, get_unix_micros};
 use crate::rejections::{Rejection, RejectionLog, get_rejection_counter};
 use crate::replicas::{HistoryCopy, Position};
@@ -28,25 +27,6 @@ const MAX_STORE_CLOCK_ERROR_MICROS: u64 = 2_000_000;
 const MAX_UNLOGGED_BYTES: usize = 16 << 20;
 /// A node writes its records at once when they have this size.
 const EARLY_WRITE_BYTES: usize = MAX_UNLOGGED_BYTES / 4;
-/// The time for which one writer may keep the unlogged records from another.
-const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
-/// While the log cannot be written, a node remembers only this many of the latest claims.
-const MAX_UNCONFIRMED_CLAIMS: usize = 8;
-/// A node that does not list this one as a member may have recovered a record of this age.
-const MAX_CERTAIN_AGE_MICROS: u64 = 35_000_000;
-
-/// One node's records for a writer of the query log.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ClaimedRecords {
-    /// No other writer has had these.
-    pub(crate) records: Vec<Arc<QueryRecord>>,
-    /// The log may already have these.
-    pub(crate) uncertain_records: Vec<Arc<QueryRecord>>,
-    /// The files to which earlier writers may still write some of `uncertain_records`.
-    pub(crate) unconfirmed_stems: Vec<FileStem>,
-    /// The sequence number after the last record.
-    pub(crate) end_sequence: u64,
-}
 
 /// The time that a query took before its driver started.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -72,13 +52,14 @@ pub struct History {
     node_id: NodeId,
     memory_limit_bytes: usize,
     pub(crate) log_retention_days: u32,
-    get_store_time: Box<dyn Fn() -> StoreTime + Send + Sync>,
+    pub(crate) get_store_time: Box<dyn Fn() -> StoreTime + Send + Sync>,
     planning_times: Cache<QueryId, PlanningTimes>,
     /// The highest sample of each long query's compute time.
     sampled_compute_micros: Cache<QueryId, u64>,
     rejections: RejectionLog,
-    /// Each commit whose result this node does not know holds a clone.
-    unconfirmed_commits: Arc<()>,
+    pub(crate) spool_request: Notify,
+    /// The unlogged records before this sequence number have a manifest or are in a spool.
+    pub(crate) spooled_end: watch::Sender<u64>,
     state: Mutex<State>,
 }
 
@@ -106,12 +87,6 @@ struct State {
     /// Oldest first.
     unlogged: VecDeque<Arc<QueryRecord>>,
     unlogged_bytes: usize,
-    /// The log may already have the records before this sequence number.
-    uncertain_end: u64,
-    /// The file and the end sequence of each claim whose records are still in `unlogged`.
-    unconfirmed_claims: VecDeque<(FileStem, u64)>,
-    /// When a writer that has not yet finished got `unlogged`.
-    claimed_at: Option<Instant>,
     /// The sequence number of the first record in `unlogged`.
     first_unlogged: u64,
 }
@@ -125,8 +100,8 @@ struct RecentQueries {
 
 impl History {
     /// Recent queries use at most `memory_limit_bytes`, the slowest ones as much again, and rejected
-    /// statements a quarter of it. The query log keeps them for `log_retention_days` after the end of
-    /// their day, and with 0 does not get them, unless [`QueryHeader::query_log_days`] is greater.
+    /// statements a quarter of it. The query log keeps those statements for `log_retention_days`
+    /// after the end of their day, and with 0 does not get them.
     pub fn new(
         node_id: NodeId,
         memory_limit_bytes: u64,
@@ -142,7 +117,8 @@ impl History {
             planning_times: Cache::new(MAX_DRIVEN_QUERIES),
             sampled_compute_micros: Cache::new(MAX_DRIVEN_QUERIES),
             rejections: RejectionLog::default(),
-            unconfirmed_commits: Arc::default(),
+            spool_request: Notify::new(),
+            spooled_end: watch::Sender::new(0),
             state: Mutex::default(),
         }
     }
@@ -157,13 +133,15 @@ impl History {
         self.sampled_compute_micros.insert(query_id, compute_micros.max(previous_micros));
     }
 
-    /// Adds a statement that has just failed. Call it at the client's node.
-    pub fn record_rejection(&self, rejection: &Rejection<'_>) {
+    /// Adds a statement that has just failed, and returns its record.
+    pub(crate) fn add_rejection(&self, rejection: &Rejection<'_>) -> QueryRecord {
         self.rejections.report_rejection(rejection);
-        self.add_query(
-            QueryRecord::from_rejection(rejection, self.node_id),
-            QueryProfile::default(),
-        );
+        let (now, days) = ((self.get_store_time)(), self.log_retention_days);
+        let mut record = QueryRecord::from_rejection(rejection, self.node_id);
+        record.query_id = create_query_id(rand::random(), now, Duration::ZERO, days);
+        record.log_retention_days = parse_log_days(record.query_id).unwrap_or(days);
+        self.add_query(record.clone(), QueryProfile::default());
+        record
     }
 
     /// Adds a query that has just finished. It takes time linear in the number of attempts.
@@ -196,16 +174,6 @@ impl History {
         }
     }
 
-    /// Returns a guard to hold until [`Self::record_late_outcome`]. If the node drains meanwhile, the
-    /// query's row comes from its manifest, as after a crash.
-    pub fn track_unconfirmed_commit(&self) -> impl Send + use<> {
-        Arc::clone(&self.unconfirmed_commits)
-    }
-
-    pub(crate) fn has_unconfirmed_commits(&self) -> bool {
-        Arc::strong_count(&self.unconfirmed_commits) > 1
-    }
-
     pub(crate) fn list_foreign_outcomes(&self) -> Vec<QueryRecord> {
         self.state.lock().foreign_outcomes.clone()
     }
@@ -219,8 +187,7 @@ impl History {
         let QueryRecord { workload_class: class, state: outcome, elapsed_micros, .. } = record;
         let fragment_bytes: usize = profile.stages.iter().map(|stage| stage.fragment.len()).sum();
         let attempt_bytes = profile.attempts.len() * size_of::<AttemptProfile>();
-        let log_retention_days = record.log_retention_days.max(self.log_retention_days);
-        let record = Arc::new(QueryRecord { log_retention_days, ..record });
+        let record = Arc::new(record);
         let mut state = self.lock_state();
         let may_be_repeated = matches!(outcome, RecordState::Failed | RecordState::Cancelled);
         if may_be_repeated && state.find_query(record.query_id).is_some() {
@@ -238,7 +205,7 @@ impl History {
         if outcome == RecordState::Succeeded && record.takeover_count > 0 {
             state.latencies.add_takeover(query.ended_at_micros, class);
         }
-        if log_retention_days > 0 {
+        if record.log_retention_days > 0 {
             state.add_unlogged(Arc::clone(&query.record));
         }
         if query.record.has_dashboard_latency() {
@@ -329,49 +296,12 @@ impl History {
         }
     }
 
-    /// Returns the records that are not in the query log, and the sequence number after the last.
-    pub(crate) fn list_unlogged(&self) -> (Vec<Arc<QueryRecord>>, u64) {
+    /// Returns the records from `start_sequence` that are not in the query log, and the sequence
+    /// number after the last.
+    pub(crate) fn list_unlogged(&self, start_sequence: u64) -> (Vec<Arc<QueryRecord>>, u64) {
         let state = self.state.lock();
-        (state.unlogged.clone().into(), state.get_log_end())
-    }
-
-    /// Returns the unlogged records for a writer of the files `stem`, or `None` if there are none or
-    /// another writer is logging them.
-    pub(crate) fn claim_unlogged(&self, stem: FileStem) -> Option<ClaimedRecords> {
-        let mut state = self.state.lock();
-        if state.unlogged.is_empty() || state.is_claimed() {
-            return None;
-        }
-        let (first_sequence, end_sequence) = (state.first_unlogged, state.get_log_end());
-        let min_certain_end = get_unix_micros().saturating_sub(MAX_CERTAIN_AGE_MICROS);
-        let last_old_index = state.unlogged.iter().rposition(|it| it.get_end() < min_certain_end);
-        let uncertain_count = (state.uncertain_end.saturating_sub(first_sequence) as usize)
-            .max(last_old_index.map_or(0, |index| index + 1));
-        let mut uncertain_records = Vec::from(state.unlogged.clone());
-        let records = uncertain_records.split_off(uncertain_count);
-        (state.claimed_at, state.uncertain_end) = (Some(Instant::now()), end_sequence);
-
-        let claims = &mut state.unconfirmed_claims;
-        claims.retain(|&(_, claim_end)| claim_end > first_sequence);
-        claims.drain(..claims.len().saturating_sub(MAX_UNCONFIRMED_CLAIMS));
-        let unconfirmed_stems = claims.iter().map(|&(stem, _)| stem).collect();
-        claims.extend((!records.is_empty()).then_some((stem, end_sequence)));
-        Some(ClaimedRecords { records, uncertain_records, unconfirmed_stems, end_sequence })
-    }
-
-    pub(crate) fn is_claimed(&self) -> bool {
-        self.state.lock().is_claimed()
-    }
-
-    /// Records that another node may log the records that are unlogged now.
-    pub(crate) fn mark_uncertain(&self) {
-        let mut state = self.state.lock();
-        state.uncertain_end = state.get_log_end();
-    }
-
-    /// Lets the next [`Self::claim_unlogged`] succeed.
-    pub(crate) fn revoke_claim(&self) {
-        self.state.lock().claimed_at = None;
+        let skipped_count = start_sequence.saturating_sub(state.first_unlogged) as usize;
+        (state.unlogged.iter().skip(skipped_count).cloned().collect(), state.get_log_end())
     }
 
     /// Returns whether records may be dropped if they wait for the next interval.
@@ -383,7 +313,6 @@ impl History {
     pub(crate) fn adopt_unlogged(&self, records: impl IntoIterator<Item = Arc<QueryRecord>>) {
         let mut state = self.state.lock();
         records.into_iter().for_each(|record| state.add_unlogged(record));
-        state.uncertain_end = state.get_log_end();
     }
 
     /// Returns the sequence number of the oldest record that is not in the query log.
@@ -395,7 +324,6 @@ impl History {
     /// Forgets the unlogged records before `end_sequence`.
     pub(crate) fn mark_logged(&self, end_sequence: u64) {
         let mut state = self.state.lock();
-        state.claimed_at = None;
         while state.first_unlogged < end_sequence && state.remove_first_unlogged() {}
     }
 
@@ -455,26 +383,16 @@ impl State {
         }
     }
 
-    fn is_claimed(&self) -> bool {
-        self.claimed_at.is_some_and(|time| time.elapsed() < CLAIM_TIMEOUT)
-    }
-
     fn get_log_end(&self) -> u64 {
         self.first_unlogged + self.unlogged.len() as u64
     }
 
     fn add_unlogged(&mut self, record: Arc<QueryRecord>) {
-        let report_drop =
-            || metrics::counter!("shoal_query_log_dropped_records_total").increment(1);
-        // While the log cannot be written, clients that retry in a tight loop must not
-        // displace the queries that ran.
-        if !record.state.is_accepted() && self.unlogged_bytes > MAX_UNLOGGED_BYTES / 2 {
-            return report_drop();
-        }
+        // An accepted query that is dropped gets its row from its manifest.
         self.unlogged_bytes += record.measure_bytes();
         self.unlogged.push_back(record);
         while self.unlogged_bytes > MAX_UNLOGGED_BYTES && self.remove_first_unlogged() {
-            report_drop();
+            metrics::counter!("shoal_query_log_dropped_records_total").increment(1);
         }
     }
 

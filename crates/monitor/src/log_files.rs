@@ -1,12 +1,10 @@
 //! The files of the query log, in one subdirectory for each UTC day.
 //!
-//! A file's name ends with the retention of the nodes whose rows it holds, so no node's flag affects
-//! another's rows. A *spool* holds the rows that a node has not yet logged. A node's *marker* is an
-//! empty file that exists until it has drained.
+//! A row's ID determines its *series*: the numbered files of one minute and one retention. A node
+//! reads all files of the series, and writes the rows that they lack to the next number by a
+//! conditional create. So no row is written twice, whichever nodes try, and however late.
 //!
-//! Rows that the log may already have are looked up in it and then *appended*: written to the day's
-//! next numbered file by a conditional create. So of two nodes that append a row at once, the later
-//! one reads the other's file.
+//! A *spool* holds rows that wait for such an append.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -18,29 +16,31 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
-use serde::{Deserialize, Serialize};
-use shoal_core::{Error, ErrorKind, NodeId, QueryId, Result};
+use quick_cache::sync::Cache;
+use shoal_core::{Error, ErrorKind, QueryId, Result};
+use shoal_ledger::{Period, StoreTime, parse_log_days};
 use shoal_retry::{RetryPolicy, send_with_retries};
 use shoal_storage::classify_error;
+use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::Instant;
 
 use crate::log_rows::LogRows;
 
 pub(crate) const PARTITION_COLUMN: &str = "log_date";
 /// Readers of a table skip a directory whose name begins with an underscore.
-pub(crate) const SPOOL_DIRECTORY: &str = "_spool";
-pub(crate) const MARKER_DIRECTORY: &str = "_nodes";
+pub(crate) const SPOOL_DIRECTORY: &str = "_pending";
 /// The most by which the time in a file's name, from a wall clock, precedes the times of its rows.
 const MAX_NAME_SKEW: Duration = Duration::from_secs(30 * 60);
-/// The time in the names of appended files, by which every lookup of their day lists them.
-const APPEND_TIME: NaiveTime = NaiveTime::from_hms_opt(23, 59, 59).expect("the time is valid");
-const READ_CONCURRENCY: usize = 8;
+const APPEND_CONCURRENCY: usize = 4;
+/// A series of 60,000 rows takes 2 MiB.
+const CACHED_SERIES_COUNT: usize = 8;
 const HEDGE_DELAY: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(crate) struct LogFiles {
-    pub(crate) store: Arc<dyn ObjectStore>,
+    store: Arc<dyn ObjectStore>,
     pub(crate) directory: Path,
+    known_files: Cache<Series, Arc<Mutex<KnownFiles>>>,
 }
 
 /// A file that this or an earlier version wrote. No other file is deleted.
@@ -51,51 +51,109 @@ struct LogFile {
     retention_days: Option<u32>,
 }
 
-/// The name of a file without its retention.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct FileStem {
-    pub(crate) time: DateTime<Utc>,
-    pub(crate) id: u64,
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct Series {
+    pub(crate) minute: DateTime<Utc>,
+    pub(crate) retention_days: u32,
 }
 
-/// The files that a lookup listed.
-pub(crate) struct LogListing(HashSet<Path>);
+impl Series {
+    pub(crate) fn from_id(query_id: QueryId) -> Option<Self> {
+        let minute = convert_store_time(Period::from_id(query_id)?.get_start());
+        Some(Self { minute, retention_days: parse_log_days(query_id)? })
+    }
 
-/// A spool or a marker.
-pub(crate) struct NodeFile {
+    pub(crate) fn is_retained(self, today: NaiveDate) -> bool {
+        let age_days = (today - self.minute.date_naive()).num_days();
+        self.retention_days > 0 && age_days <= self.retention_days.into()
+    }
+}
+
+/// The first files of a series.
+#[derive(Default)]
+struct KnownFiles {
+    file_count: u64,
+    query_ids: HashSet<QueryId>,
+}
+
+impl KnownFiles {
+    async fn add_file(&mut self, content: Bytes) {
+        self.query_ids.extend(decode_readable_ids(content).await);
+        self.file_count += 1;
+    }
+}
+
+pub(crate) struct Spool {
     pub(crate) path: Path,
-    pub(crate) node_id: NodeId,
     pub(crate) retention_days: u32,
     pub(crate) written_at: DateTime<Utc>,
 }
 
 impl LogFiles {
-    pub(crate) fn format_path(&self, FileStem { time, id }: FileStem, retention_days: u32) -> Path {
-        let name = format!("{}-{id:016x}-{retention_days}d.parquet", time.format("%H%M%S"));
-        self.directory.clone().join(format!("{PARTITION_COLUMN}={}", time.date_naive())).join(name)
+    pub(crate) fn new(store: Arc<dyn ObjectStore>, directory: Path) -> Self {
+        Self { store, directory, known_files: Cache::new(CACHED_SERIES_COUNT) }
     }
 
-    /// `directory` is [`SPOOL_DIRECTORY`] or [`MARKER_DIRECTORY`].
-    pub(crate) fn format_node_path(
+    pub(crate) fn format_path(
         &self,
-        directory: &str,
-        node_id: NodeId,
-        retention_days: u32,
+        Series { minute, retention_days }: Series,
+        number: u64,
     ) -> Path {
-        self.directory.clone().join(directory).join(format!("{node_id}-{retention_days}d"))
+        let name = format!("{}-{number:016x}-{retention_days}d.parquet", minute.format("%H%M%S"));
+        self.directory
+            .clone()
+            .join(format!("{PARTITION_COLUMN}={}", minute.date_naive()))
+            .join(name)
     }
 
-    pub(crate) async fn write_file(&self, path: &Path, rows: LogRows) -> Result<()> {
-        self.put_object(path, rows.encode().await?).await
+    /// Writes those of `rows` that the log lacks. An error in one series stops no other.
+    pub(crate) async fn append_rows(&self, rows: LogRows, retention_days: u32) -> Result<()> {
+        let append = |(series, query_ids)| self.append_to_series(series, &rows, query_ids);
+        let appends = stream::iter(rows.group_ids(retention_days)).map(append);
+        appends.buffer_unordered(APPEND_CONCURRENCY).collect::<Vec<_>>().await.into_iter().collect()
     }
 
-    pub(crate) async fn write_marker(&self, path: &Path) -> Result<()> {
-        self.put_object(path, Bytes::new()).await
+    async fn append_to_series(
+        &self,
+        series: Series,
+        rows: &LogRows,
+        mut query_ids: Vec<QueryId>,
+    ) -> Result<()> {
+        let mut known = self.read_series(series).await?;
+        loop {
+            query_ids.retain(|id| !known.query_ids.contains(id));
+            if query_ids.is_empty() {
+                return Ok(());
+            }
+            let content = rows.select_rows(query_ids.iter().copied().collect()).encode().await?;
+            let stored =
+                self.create_file(&self.format_path(series, known.file_count), content).await?;
+            known.add_file(stored).await;
+        }
     }
 
-    /// Writes `rows` unless `path` exists. Returns the IDs of the `rows` that the stored file lacks.
-    pub(crate) async fn create_file(&self, path: &Path, rows: LogRows) -> Result<HashSet<QueryId>> {
-        let (ids, content) = (rows.list_ids(), rows.encode().await?);
+    pub(crate) async fn remove_logged_ids(
+        &self,
+        series: Series,
+        ids: &mut Vec<QueryId>,
+    ) -> Result<()> {
+        self.read_series(series).await.map(|known| ids.retain(|id| !known.query_ids.contains(id)))
+    }
+
+    async fn read_series(&self, series: Series) -> Result<OwnedMutexGuard<KnownFiles>> {
+        let known =
+            self.known_files.get_or_insert_with(&series, || Result::<_>::Ok(Arc::default()))?;
+        let mut known = known.lock_owned().await;
+        while let Some(content) =
+            self.read_file(&self.format_path(series, known.file_count)).await?
+        {
+            known.add_file(content).await;
+        }
+        Ok(known)
+    }
+
+    /// Writes `content` unless `path` exists, and returns the stored content.
+    async fn create_file(&self, path: &Path, content: Bytes) -> Result<Bytes> {
         let create = || async {
             match self.store.put_opts(path, content.clone().into(), PutMode::Create.into()).await {
                 Err(object_store::Error::AlreadyExists { .. }) => {
@@ -112,35 +170,29 @@ impl LogFiles {
                 result => result.map(|_| None),
             }
         };
-        match send_request(create).await? {
-            Some(stored) if stored != content => Ok(&ids - &decode_readable_ids(stored).await),
-            _ => {
-                metrics::counter!("shoal_query_log_files_written_total").increment(1);
-                Ok(HashSet::new())
-            }
-        }
+        let stored = send_request(create).await?.filter(|stored| *stored != content);
+        metrics::counter!("shoal_query_log_files_written_total").increment(stored.is_none().into());
+        Ok(stored.unwrap_or(content))
     }
 
-    /// Writes those of `rows` that no node has appended on `day` since `listing`.
-    pub(crate) async fn append_rows(
-        &self,
-        mut rows: LogRows,
-        listing: &LogListing,
-        day: NaiveDate,
-        retention_days: u32,
-    ) -> Result<()> {
-        let mut stem = FileStem { time: day.and_time(APPEND_TIME).and_utc(), id: 0 };
-        while !rows.is_empty() {
-            let path = self.format_path(stem, retention_days);
-            if !listing.0.contains(&path) {
-                rows = rows.select_rows(&self.create_file(&path, rows.clone()).await?);
-            }
-            stem.id += 1;
-        }
-        Ok(())
+    pub(crate) async fn write_spool(&self, rows: LogRows, retention_days: u32) -> Result<()> {
+        let name = format!("{:016x}-{retention_days}d", rand::random::<u64>());
+        let path = self.directory.clone().join(SPOOL_DIRECTORY).join(name);
+        self.put_object(&path, rows.encode().await?).await
     }
 
-    async fn put_object(&self, path: &Path, content: Bytes) -> Result<()> {
+    /// A spool that is gone or damaged has no rows.
+    pub(crate) async fn read_spool(&self, Spool { path, .. }: &Spool) -> Result<LogRows> {
+        let Some(content) = self.read_file(path).await? else {
+            return Ok(LogRows::new(Vec::new()));
+        };
+        Ok(LogRows::decode(content).await.unwrap_or_else(|error| {
+            tracing::warn!(%error, %path, "deleting a damaged spool");
+            LogRows::new(Vec::new())
+        }))
+    }
+
+    pub(crate) async fn put_object(&self, path: &Path, content: Bytes) -> Result<()> {
         send_request(|| self.store.put(path, content.clone().into())).await.map(drop)
     }
 
@@ -154,68 +206,61 @@ impl LogFiles {
         send_request(read).await
     }
 
-    pub(crate) async fn delete_file(&self, path: &Path) -> Result<()> {
-        let delete = || async {
-            match self.store.delete(path).await {
-                Err(object_store::Error::NotFound { .. }) => Ok(()),
-                result => result,
+    pub(crate) async fn delete_files(&self, paths: Vec<Path>) -> Result<()> {
+        let mut results = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => return Err(classify_error(error)),
             }
-        };
-        send_request(delete).await
+        }
+        Ok(())
     }
 
-    pub(crate) async fn list_node_files(&self, directory: &str) -> Result<Vec<NodeFile>> {
+    pub(crate) async fn list_spools(&self, directory: &str) -> Result<Vec<Spool>> {
         let directory = self.directory.clone().join(directory);
         let objects: Vec<ObjectMeta> =
             send_request(|| self.store.list(Some(&directory)).try_collect()).await?;
         let parse_object = |ObjectMeta { location: path, last_modified: written_at, .. }| {
-            let (id, retention_days) = parse_spool_name(path.filename()?)?;
-            Some(NodeFile { path, node_id: NodeId(id), retention_days, written_at })
+            let retention_days = parse_retention(path.filename()?)?;
+            Some(Spool { path, retention_days, written_at })
         };
         Ok(objects.into_iter().filter_map(parse_object).collect())
     }
 
-    /// Removes from `ids` the queries that have a row in a file that was written at or after `since`.
-    pub(crate) async fn remove_logged_ids(
-        &self,
-        ids: &mut HashSet<QueryId>,
-        since: DateTime<Utc>,
-    ) -> Result<LogListing> {
-        let offset = self.format_path(FileStem { time: since - MAX_NAME_SKEW, id: 0 }, 0);
+    /// Returns the `rows` that no file has, of any series or format.
+    pub(crate) async fn remove_rows_of_later_files(&self, rows: LogRows) -> Result<LogRows> {
+        let Some(start) = rows.list_start_times().min() else { return Ok(rows) };
+        let offset =
+            self.format_path(Series { minute: start - MAX_NAME_SKEW, retention_days: 0 }, 0);
         let list = || self.store.list_with_offset(Some(&self.directory), &offset).try_collect();
         let objects: Vec<ObjectMeta> = send_request(list).await?;
-        let listing = LogListing(objects.iter().map(|object| object.location.clone()).collect());
-        let recent = objects.into_iter().filter(|object| object.last_modified >= since);
-        let files: Vec<_> = recent.filter_map(|object| self.parse_path(object.location)).collect();
-        let read_ids = |LogFile { path, .. }| async move {
-            let content = self.read_file(&path).await?.unwrap_or_default();
-            Result::<_>::Ok(decode_readable_ids(content).await)
-        };
-        let mut id_sets = stream::iter(files).map(read_ids).buffer_unordered(READ_CONCURRENCY);
-        while !ids.is_empty()
-            && let Some(logged_ids) = id_sets.try_next().await?
-        {
-            logged_ids.iter().for_each(|id| _ = ids.remove(id));
+        let mut ids = rows.list_ids();
+        for object in objects {
+            let Some(LogFile { path, .. }) = self.parse_path(object.location) else { continue };
+            ids =
+                &ids - &decode_readable_ids(self.read_file(&path).await?.unwrap_or_default()).await;
         }
-        Ok(listing)
+        Ok(rows.select_rows(ids))
     }
 
     /// Deletes each file whose retention has ended before `today`.
     ///
     /// The files of format 1 name no retention. It is at least the number of days that they span, so
     /// they expire together, after that time or the longest retention that any file names, or after
-    /// `format_1_min_days` if that is longer. With `None` they are kept.
+    /// `format_1_min_days` if that is longer. With 0 they are kept.
     pub(crate) async fn delete_expired_files(
         &self,
         today: NaiveDate,
-        format_1_min_days: Option<u32>,
+        format_1_min_days: u32,
     ) -> Result<()> {
         let listing = self.store.list(Some(&self.directory));
         let files = listing.try_filter_map(async |object| Ok(self.parse_path(object.location)));
         let files: Vec<_> = files.try_collect().await.map_err(classify_error)?;
         let measure_age = |day| today.signed_duration_since(day).num_days();
         let format_1_days = files.iter().filter(|it| it.retention_days.is_none()).map(|it| it.day);
-        let has_format_1_expired = (format_1_days.minmax().into_option().zip(format_1_min_days))
+        let min_days = (format_1_min_days > 0).then_some(format_1_min_days);
+        let has_format_1_expired = (format_1_days.minmax().into_option().zip(min_days))
             .is_some_and(|((first_day, last_day), min_days)| {
                 let days = files.iter().filter_map(|it| it.retention_days).fold(min_days, u32::max);
                 measure_age(last_day) > (last_day - first_day).num_days().max(days.into())
@@ -224,9 +269,7 @@ impl LogFiles {
             Some(days) => measure_age(file.day) > days.into(),
             None => has_format_1_expired,
         });
-        let paths: Vec<_> = expired.map(|file| Ok(file.path)).collect();
-        let deletions = self.store.delete_stream(stream::iter(paths).boxed());
-        deletions.try_for_each(async |_| Ok(())).await.map_err(classify_error)
+        self.delete_files(expired.map(|file| file.path).collect()).await
     }
 
     fn parse_path(&self, path: Path) -> Option<LogFile> {
@@ -235,7 +278,7 @@ impl LogFiles {
         let day = day.parse().ok()?;
         let (time, rest) = name.as_ref().strip_suffix(".parquet")?.split_once('-')?;
         NaiveTime::parse_from_str(time, "%H%M%S").ok()?;
-        let retention_days = if is_id(rest) { None } else { Some(parse_spool_name(rest)?.1) };
+        let retention_days = if is_id(rest) { None } else { Some(parse_retention(rest)?) };
         Some(LogFile { path, day, retention_days })
     }
 }
@@ -245,10 +288,13 @@ async fn decode_readable_ids(content: Bytes) -> HashSet<QueryId> {
     LogRows::decode_ids(content).await.unwrap_or_default()
 }
 
-/// Returns the ID and the retention in `<ID>-<days>d`.
-fn parse_spool_name(name: &str) -> Option<(u64, u32)> {
-    let (id, days) = name.strip_suffix('d')?.split_once('-').filter(|(id, _)| is_id(id))?;
-    Some((u64::from_str_radix(id, 16).ok()?, days.parse().ok()?))
+/// Returns the retention in `<ID>-<days>d`.
+fn parse_retention(name: &str) -> Option<u32> {
+    name.strip_suffix('d')?.split_once('-').filter(|(id, _)| is_id(id))?.1.parse().ok()
+}
+
+pub(crate) fn convert_store_time(time: StoreTime) -> DateTime<Utc> {
+    DateTime::from_timestamp_micros(time.0 as i64).unwrap_or_default()
 }
 
 fn is_id(text: &str) -> bool {

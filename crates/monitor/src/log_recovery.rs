@@ -1,183 +1,171 @@
-//! Logs the rows that crashed nodes had not written.
+//! Logs the rows that no member has: those of spools, and one for each manifest without a row.
 //!
-//! Their spools hold all but the last second, with all figures. The manifests in the ledger supply
-//! every other finished query. Rows that the log already has are left out, and the others are
-//! appended, so recovery may be repeated, also by several nodes at once.
+//! The manifests of a period are compared with the log shortly after its end, and again before they
+//! are deleted. The second comparison makes the log complete, and the first only makes it timely.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use chrono::{DateTime, Utc};
-use futures::{StreamExt, TryStreamExt, stream};
+use async_trait::async_trait;
+use futures::{StreamExt, stream};
 use itertools::Itertools;
-use shoal_core::{ErrorKind, NodeId, QueryId, Result};
-use shoal_ledger::{REGISTRATION_INTERVAL, StoreTime};
+use serde::{Deserialize, Serialize};
+use shoal_core::{ErrorKind, QueryId, Result};
+use shoal_ledger::{ManifestLog, PAGE_SIZE, Period, StoreTime};
 use tokio::time::sleep;
 
-use crate::log_files::{MARKER_DIRECTORY, NodeFile, SPOOL_DIRECTORY};
+use crate::log_files::{SPOOL_DIRECTORY, Series, Spool, convert_store_time};
 use crate::log_rows::LogRows;
-use crate::query_log::{LOOKUP_MARGIN, WRITE_INTERVAL, convert_store_time};
-use crate::replicas::{ADOPTION_DELAY, REPLICATION_INTERVAL};
+use crate::query_log::{APPEND_TIMEOUT, WRITE_INTERVAL};
 use crate::{QueryLog, QueryRecord};
 
 /// A node knows the members of its cluster by this time after its start.
 const FIRST_RECOVERY_DELAY: Duration = Duration::from_secs(2);
-/// A running node logs its spool's records within one interval, so an older spool has no owner.
-const SPOOL_LIFETIME: Duration = Duration::from_secs(40);
-/// A node that is no member and has not registered for this long has crashed.
-const MAX_REGISTRATION_AGE: Duration =
-    REGISTRATION_INTERVAL.saturating_add(Duration::from_secs(15));
-/// The time in which the replica of a departed member, which has all figures, reaches the log.
-const ADOPTION_TIME: Duration = ADOPTION_DELAY.saturating_add(WRITE_INTERVAL.saturating_mul(2));
-/// The cluster as a whole rewrites at most one marker in this time.
-const MARKER_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(1500);
-const MAX_MARKER_INTERVAL: Duration = Duration::from_secs(600);
-/// A crashed node's unlogged queries ended at most this long before its marker's last write.
-const MAX_UNLOGGED_AGE: Duration = Duration::from_secs(300);
+/// Exceeds the time in which gossip removes a crashed node, whose replicas have all its figures.
+const COMPARISON_DELAY: Duration = Duration::from_secs(30);
+const CURSOR_NAME: &str = "_cursor";
+const FORMAT_2_SPOOL_DIRECTORY: &str = "_spool";
+/// A spool of format 2 of this age has no node of that format left to recover it.
+const FORMAT_2_SPOOL_LIFETIME: Duration = Duration::from_mins(5);
 const READ_CONCURRENCY: usize = 16;
-/// Bounds the records in memory: after a restore, every manifest of the ledger is a candidate.
-const MANIFEST_BATCH_SIZE: usize = 1024;
+/// The rows of spools are appended once they take this much memory.
+const SPOOL_BATCH_BYTES: usize = 16 << 20;
+
+/// The progress of the comparisons. An outdated or missing one only repeats some.
+#[derive(Default, Serialize, Deserialize)]
+struct Cursor {
+    /// The end of the latest period that was compared.
+    compared_until: StoreTime,
+    /// The queries of such periods that were still running.
+    running_ids: Vec<QueryId>,
+}
+
+#[async_trait]
+impl ManifestLog for QueryLog {
+    async fn log_queries(&self, query_ids: Vec<QueryId>) -> Result<()> {
+        let by_series = query_ids.into_iter().filter_map(|id| Some((Series::from_id(id)?, id)));
+        let mut result = Ok(());
+        for (series, query_ids) in by_series.into_group_map() {
+            if series.is_retained(self.get_today()) {
+                result = result.and(self.complete_series(series, query_ids).await);
+            }
+        }
+        result
+    }
+}
 
 impl QueryLog {
-    /// Rewrites this node's marker, whose time tells which manifests to read after a crash.
-    pub(crate) async fn run_marking(&self) {
-        let Some(path) = self.format_own_marker_path() else { return std::future::pending().await };
-        loop {
-            let member_count = self.monitor.list_member_ids().len() as u32;
-            let interval = match self.files.write_marker(&path).await {
-                Ok(()) => (MARKER_INTERVAL_PER_MEMBER * member_count)
-                    .clamp(WRITE_INTERVAL, MAX_MARKER_INTERVAL),
-                Err(_) => REPLICATION_INTERVAL,
-            };
-            sleep(interval).await;
-        }
-    }
-
-    /// Returns each node that is no member and awaits recovery, with the time from which only
-    /// manifests may have its rows.
-    pub async fn list_unrecovered_nodes(&self) -> Result<Vec<(NodeId, StoreTime)>> {
-        let markers = self.files.list_node_files(MARKER_DIRECTORY).await?;
-        let members = self.monitor.list_member_ids();
-        let markers = markers.iter().filter(|marker| !members.contains(&marker.node_id));
-        Ok(markers
-            .map(|it| (it.node_id, convert_time(it.written_at - 2 * WRITE_INTERVAL)))
-            .collect())
-    }
-
-    /// Recovers the rows of the nodes whose crash is certain, without waiting for the next interval.
-    pub async fn recover_crashed_nodes(&self) -> Result<()> {
-        self.recover_rows(&self.monitor.list_member_ids()).await
-    }
-
     pub(crate) async fn run_recovery(&self) {
         sleep(FIRST_RECOVERY_DELAY).await;
         loop {
-            let members = self.monitor.list_member_ids();
-            if members.first() == Some(&self.monitor.history.get_node_id())
-                && let Err(error) = self.recover_rows(&members).await
-            {
-                tracing::warn!(%error, "cannot recover the query log's rows of a crashed node");
+            if self.monitor.list_member_ids().first() == Some(&self.monitor.history.get_node_id()) {
+                let spools = self.recover_spools().await.and(self.recover_format_2_spools().await);
+                if let Err(error) = spools.and(self.compare_recent_manifests().await) {
+                    tracing::warn!(%error, "cannot complete the query log from spools and manifests");
+                }
             }
             sleep(WRITE_INTERVAL).await;
         }
     }
 
-    async fn recover_rows(&self, members: &[NodeId]) -> Result<()> {
-        let mut spooling_ids = HashSet::new();
-        for spool in self.files.list_node_files(SPOOL_DIRECTORY).await? {
-            if members.contains(&spool.node_id)
-                || spool.written_at >= self.get_store_time() - SPOOL_LIFETIME
-            {
-                spooling_ids.insert(spool.node_id);
-            } else if let Err(error) = self.recover_spool(&spool).await {
-                tracing::warn!(%error, path = %spool.path, "cannot move a spool into the query log");
-                spooling_ids.insert(spool.node_id);
-            }
+    async fn compare_recent_manifests(&self) -> Result<()> {
+        let path = self.files.directory.clone().join(CURSOR_NAME);
+        let stored = self.files.read_file(&path).await?;
+        let cursor: Option<Cursor> = stored.and_then(|it| postcard::from_bytes(&it).ok());
+        let cursor = cursor.unwrap_or_default();
+        let limit = (self.monitor.history.get_store_time)() - COMPARISON_DELAY;
+        // The store's clock may have stepped back.
+        let since = cursor.compared_until.min(limit);
+        // A query that ends between the two listings is in both.
+        let mut running_ids = self.ledger.list_active_queries().await?;
+        running_ids.retain(|&id| Period::from_id(id).is_some_and(|it| it.get_end() <= limit));
+        let mut periods = self.ledger.list_periods().await?;
+        periods.retain(|period| since < period.get_end() && period.get_end() <= limit);
+
+        let still_running: HashSet<_> = running_ids.iter().collect();
+        let ended_ids = cursor.running_ids.iter().filter(|id| !still_running.contains(id));
+        let mut result = self.log_queries(ended_ids.copied().collect()).await;
+        for &period in &periods {
+            let query_ids = self.ledger.list_finished_queries(period).await?;
+            result = result.and(self.log_queries(query_ids).await);
         }
-        let mut markers = self.files.list_node_files(MARKER_DIRECTORY).await?;
-        markers.retain(|NodeFile { node_id, .. }| {
-            !members.contains(node_id)
-                && !spooling_ids.contains(node_id)
-                && !self.monitor.recent_members.was_listed_within(*node_id, ADOPTION_TIME)
-        });
-        if !markers.is_empty() {
-            let registered_ids = self.ledger.list_registered_ids(MAX_REGISTRATION_AGE).await?;
-            markers.retain(|marker| !registered_ids.contains(&marker.node_id));
+        result?;
+        let compared_until = periods.iter().map(|it| it.get_end()).fold(since, Ord::max);
+        if (compared_until, &running_ids) == (cursor.compared_until, &cursor.running_ids) {
+            return Ok(());
         }
-        self.recover_manifests(&markers).await?;
-        for marker in markers {
-            self.files.delete_file(&marker.path).await?;
-        }
-        Ok(())
+        let content = crate::monitor::encode_message(&Cursor { compared_until, running_ids })?;
+        self.files.put_object(&path, content).await
     }
 
-    async fn recover_spool(&self, spool: &NodeFile) -> Result<()> {
-        let Some(content) = self.files.read_file(&spool.path).await? else { return Ok(()) };
-        match LogRows::decode(content).await {
-            Ok(rows) => {
-                let since = self.estimate_first_write(rows.find_earliest_end());
-                let mut ids = rows.list_ids();
-                let listing = self.files.remove_logged_ids(&mut ids, since).await?;
-                let (rows, today) = (rows.select_rows(&ids), self.get_store_time().date_naive());
-                self.files.append_rows(rows, &listing, today, spool.retention_days).await?;
-            }
-            Err(error) => tracing::warn!(%error, path = %spool.path, "deleting a damaged spool"),
+    /// Logs those of `query_ids` that have a manifest and no row. An unreadable one delays no other.
+    async fn complete_series(&self, series: Series, mut query_ids: Vec<QueryId>) -> Result<()> {
+        self.files.remove_logged_ids(series, &mut query_ids).await?;
+        if !query_ids.is_empty() {
+            // A member's record has more figures than a manifest.
+            self.write_records(&self.monitor.list_member_ids(), APPEND_TIMEOUT).await;
+            self.files.remove_logged_ids(series, &mut query_ids).await?;
         }
-        self.files.delete_file(&spool.path).await
-    }
-
-    /// Logs the finished queries of the nodes of `markers` that have no row.
-    async fn recover_manifests(&self, markers: &[NodeFile]) -> Result<()> {
-        let times = markers.iter().map(|marker| marker.written_at);
-        let Some((first, last)) = times.minmax().into_option() else { return Ok(()) };
-        let (mut since, until) = (first - MAX_UNLOGGED_AGE, last + 2 * MAX_MARKER_INTERVAL);
-        let commits = self.ledger.list_commits(convert_time(since)..convert_time(until)).await?;
-        let retentions: HashMap<_, _> =
-            markers.iter().map(|marker| (marker.node_id, marker.retention_days)).collect();
-        let today = self.get_store_time().date_naive();
-        let mut ids: HashSet<_> = commits.keys().copied().collect();
-        let mut listing = self.files.remove_logged_ids(&mut ids, since).await?;
-        while !ids.is_empty() {
-            let batch: Vec<_> = ids.iter().copied().take(MANIFEST_BATCH_SIZE).collect();
-            let records = stream::iter(batch.clone()).map(|id| self.read_record(id, commits[&id]));
-            let records: Vec<_> = records.buffer_unordered(READ_CONCURRENCY).try_collect().await?;
-            // A restore resets modification times, so a row can be much older than its manifest.
-            if let Some(accepted_at) = records.iter().flatten().map(|(_, time)| *time).min()
-                && accepted_at - LOOKUP_MARGIN < since
-            {
-                since = accepted_at - LOOKUP_MARGIN;
-                listing = self.files.remove_logged_ids(&mut ids, since).await?;
-            }
-            let unlogged = records.into_iter().flatten().filter_map(|(mut record, accepted_at)| {
-                let days = record.log_retention_days.max(*retentions.get(&record.driver)?);
-                record.log_retention_days = days;
-                let has_expired = (today - accepted_at.date_naive()).num_days() > days.into();
-                (ids.contains(&record.query_id) && !has_expired).then(|| Arc::new(record))
-            });
-            self.append_records(unlogged.collect(), &listing).await?;
-            batch.iter().for_each(|id| _ = ids.remove(id));
-        }
-        Ok(())
-    }
-
-    /// Returns the record of a readable manifest, and the store's time of the query's acceptance.
-    async fn read_record(
-        &self,
-        query_id: QueryId,
-        committed_at: StoreTime,
-    ) -> Result<Option<(QueryRecord, DateTime<Utc>)>> {
-        let manifest = match self.ledger.find_manifest(query_id).await {
-            Err(error) if matches!(error.kind, ErrorKind::Corrupt | ErrorKind::Unsupported) => None,
-            manifest => manifest?,
+        let read_record = |query_id| async move {
+            let manifest = self.ledger.read_manifest(query_id).await?;
+            Ok(manifest.map(|(it, time)| Arc::new(QueryRecord::from_manifest(&it, time.0))))
         };
-        Ok(manifest.map(|manifest| {
-            let accepted_at = convert_store_time(manifest.header.accepted_at);
-            (QueryRecord::from_manifest(&manifest, committed_at.0), accepted_at)
-        }))
+        let mut result = Ok(());
+        let reads = stream::iter(query_ids).map(read_record).buffer_unordered(READ_CONCURRENCY);
+        let mut batches = reads.chunks(PAGE_SIZE);
+        while let Some(batch) = batches.next().await {
+            let mut records = Vec::new();
+            for read in batch {
+                match read as Result<_> {
+                    Ok(record) => records.extend(record),
+                    Err(error) if error.kind == ErrorKind::Corrupt => {}
+                    Err(error) => result = Err(error),
+                }
+            }
+            self.files.append_rows(LogRows::new(records), series.retention_days).await?;
+        }
+        result
     }
-}
 
-fn convert_time(time: DateTime<Utc>) -> StoreTime {
-    StoreTime(time.timestamp_micros() as u64)
+    /// Moves the spools into the log. They are immutable, so their writers need not have stopped.
+    async fn recover_spools(&self) -> Result<()> {
+        let spools = self.files.list_spools(SPOOL_DIRECTORY).await?;
+        let read_spool = |spool: Spool| async move { (self.files.read_spool(&spool).await, spool) };
+        let mut reads = stream::iter(spools).map(read_spool).buffered(READ_CONCURRENCY).fuse();
+        let mut result = Ok(());
+        while !reads.is_done() {
+            let (mut batches, mut size_bytes) = (BTreeMap::<_, (Vec<_>, Vec<_>)>::new(), 0);
+            while size_bytes < SPOOL_BATCH_BYTES
+                && let Some((rows, Spool { path, retention_days, .. })) = reads.next().await
+            {
+                let Ok(rows) = rows.map_err(|error| result = Err(error)) else { continue };
+                size_bytes += rows.measure_bytes();
+                let key = (retention_days, rows.list_column_names());
+                batches.entry(key).or_default().extend([(rows, path)]);
+            }
+            for ((retention_days, _), (parts, paths)) in batches {
+                let transfer = async {
+                    self.files.append_rows(LogRows::concatenate(&parts)?, retention_days).await?;
+                    self.files.delete_files(paths).await
+                };
+                result = result.and(transfer.await);
+            }
+        }
+        result
+    }
+
+    /// The rows of such a spool may also be in any file of format 2 since their start.
+    async fn recover_format_2_spools(&self) -> Result<()> {
+        let cutoff = (self.monitor.history.get_store_time)() - FORMAT_2_SPOOL_LIFETIME;
+        for spool in self.files.list_spools(FORMAT_2_SPOOL_DIRECTORY).await? {
+            if spool.written_at < convert_store_time(cutoff) {
+                let rows = self.files.read_spool(&spool).await?;
+                let rows = self.files.remove_rows_of_later_files(rows).await?;
+                self.files.append_rows(rows, spool.retention_days).await?;
+                self.files.delete_files(vec![spool.path]).await?;
+            }
+        }
+        Ok(())
+    }
 }

@@ -1,20 +1,25 @@
 //! The content of one file of the query log.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BooleanArray, RecordBatch, RecordBatchReader};
 use arrow::compute::{concat_batches, filter_record_batch};
-use arrow::datatypes::{Float64Type, TimestampMicrosecondType};
+use arrow::datatypes::TimestampMicrosecondType;
 use bytes::Bytes;
+use chrono::{DateTime, Utc};
+use itertools::Itertools;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::arrow::{ArrowWriter, ProjectionMask};
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::errors::ParquetError;
 use parquet::file::properties::WriterProperties;
 use shoal_core::{Error, QueryId, Result};
+use shoal_ledger::StoreTime;
 
 use crate::QueryRecord;
+use crate::latency::{MINUTE_MICROS, round_down};
+use crate::log_files::{Series, convert_store_time};
 use crate::tables::create_log_batch;
 
 const ID_COLUMN: &str = "query_id";
@@ -48,29 +53,46 @@ impl LogRows {
         .await
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.0.num_rows() == 0
+    /// `parts` is not empty, and all have the same columns.
+    pub(crate) fn concatenate(parts: &[Self]) -> Result<Self> {
+        let batch = concat_batches(&parts[0].0.schema(), parts.iter().map(|part| &part.0));
+        batch.map(Self).map_err(report_codec_error)
+    }
+
+    pub(crate) fn list_column_names(&self) -> Vec<String> {
+        self.0.schema().fields().iter().map(|field| field.name().clone()).collect()
+    }
+
+    pub(crate) fn measure_bytes(&self) -> usize {
+        self.0.get_array_memory_size()
     }
 
     pub(crate) fn list_ids(&self) -> HashSet<QueryId> {
         self.parse_ids().flatten().collect()
     }
 
-    /// Returns the rows whose query is one of `ids`.
-    pub(crate) fn select_rows(&self, ids: &HashSet<QueryId>) -> Self {
-        let mask = self.parse_ids().map(|id| id.is_some_and(|id| ids.contains(&id)));
+    /// Returns the first row of each of `ids`.
+    pub(crate) fn select_rows(&self, mut ids: HashSet<QueryId>) -> Self {
+        let mask = self.parse_ids().map(|id| id.is_some_and(|id| ids.remove(&id)));
         let batch = filter_record_batch(&self.0, &BooleanArray::from_iter(mask));
         Self(batch.expect("the mask has at most one value for each row"))
     }
 
-    /// Returns the Unix time in microseconds at which the first of the queries ended.
-    pub(crate) fn find_earliest_end(&self) -> Option<u64> {
-        let starts = self.0.column_by_name("started_at")?;
-        let starts = starts.as_primitive_opt::<TimestampMicrosecondType>()?.values();
-        let durations = self.0.column_by_name("elapsed_ms")?;
-        let durations = durations.as_primitive_opt::<Float64Type>()?.values();
-        let ends = starts.iter().zip(durations).map(|(&start, ms)| start as f64 + 1e3 * ms);
-        ends.map(|micros| micros as u64).min()
+    /// A row whose ID is of an earlier format belongs to the minute of its start.
+    pub(crate) fn group_ids(&self, retention_days: u32) -> HashMap<Series, Vec<QueryId>> {
+        let assign_series = |(id, minute): (Option<QueryId>, _)| {
+            let series = Series::from_id(id?).filter(|it| it.retention_days == retention_days);
+            Some((series.unwrap_or(Series { minute, retention_days }), id?))
+        };
+        self.parse_ids().zip(self.list_start_times()).filter_map(assign_series).into_group_map()
+    }
+
+    /// The times are rounded down to minutes.
+    pub(crate) fn list_start_times(&self) -> impl Iterator<Item = DateTime<Utc>> {
+        let column = self.0.column_by_name("started_at");
+        let column = column.and_then(|it| it.as_primitive_opt::<TimestampMicrosecondType>());
+        let micros = column.into_iter().flat_map(|it| it.values());
+        micros.map(|&it| convert_store_time(StoreTime(round_down(it as u64, MINUTE_MICROS))))
     }
 
     fn parse_ids(&self) -> impl Iterator<Item = Option<QueryId>> {

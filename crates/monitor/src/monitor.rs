@@ -21,7 +21,6 @@ use shoal_ledger::Manifest;
 
 use crate::departures::{Departure, RecentMembers};
 use crate::latency::LatencySeries;
-use crate::log_files::FileStem;
 use crate::overview::{QueryLists, abbreviate_record};
 use crate::planning::PlannedStatements;
 use crate::record::RecordState;
@@ -78,8 +77,8 @@ pub(crate) enum Request {
     FindRecord(QueryId),
     FindReport(QueryId),
     ListUsage,
-    Ping,
-    ListUnlogged(FileStem),
+    StoreUnlogged(Arc<QueryRecord>),
+    ListUnlogged,
     MarkLogged { end_sequence: u64 },
     StoreReplica(Replica),
     FindReplica(NodeId),
@@ -130,7 +129,7 @@ impl Monitor {
     /// Returns every member, also those that do not answer.
     pub async fn list_nodes(&self) -> Vec<NodeRecord> {
         let members = self.node.list_members();
-        let statuses = self.ask_members(&members, &Request::GetStatus).await;
+        let statuses = self.ask_members(&collect_ids(&members), &Request::GetStatus).await;
         create_node_records(&members, statuses)
     }
 
@@ -156,7 +155,7 @@ impl Monitor {
         let owner = grants.get_visible_owner();
         self.send_foreign_outcomes().await;
         let members = self.node.list_members();
-        let replies = self.ask_members::<MemberState>(&members, request).await;
+        let replies = self.ask_members::<MemberState>(&collect_ids(&members), request).await;
         let holders = (members.iter().zip(&replies))
             .filter_map(|(&(id, _), reply)| Some((id, &reply.as_ref()?.replica_positions)))
             .collect();
@@ -270,12 +269,16 @@ impl Monitor {
             Request::FindReplica(node_id) => encode_message(&self.replicas.find_replica(node_id)),
             Request::CountOutcome(record) => {
                 self.history.add_query(*record, QueryProfile::default());
-                // The driver may have logged it before it departed.
-                self.history.mark_uncertain();
                 encode_message(&())
             }
-            Request::Ping => encode_message(&()),
-            Request::ListUnlogged(stem) => encode_message(&self.history.claim_unlogged(stem)),
+            Request::StoreUnlogged(record) => {
+                self.history.adopt_unlogged([record]);
+                encode_message(&())
+            }
+            Request::ListUnlogged => {
+                self.adopt_unlogged_records(&self.list_member_ids());
+                encode_message(&self.history.list_unlogged(0))
+            }
             Request::MarkLogged { end_sequence } => {
                 self.history.mark_logged(end_sequence);
                 encode_message(&())
@@ -284,7 +287,7 @@ impl Monitor {
     }
 
     pub(crate) fn list_member_ids(&self) -> Vec<NodeId> {
-        self.node.list_members().into_iter().map(|(id, _)| id).collect()
+        collect_ids(&self.node.list_members())
     }
 
     /// Returns `None` if the member fails or is a peer that exceeds [`COLLECTION_TIMEOUT`].
@@ -297,12 +300,12 @@ impl Monitor {
         reply.inspect_err(|error| tracing::debug!(%member, %error, "a member did not answer")).ok()
     }
 
-    async fn ask_members<T: DeserializeOwned>(
+    pub(crate) async fn ask_members<T: DeserializeOwned>(
         &self,
-        members: &[(NodeId, SocketAddr)],
+        members: &[NodeId],
         request: &Request,
     ) -> Vec<Option<T>> {
-        join_all(members.iter().map(|&(id, _)| self.ask_member(id, request))).await
+        join_all(members.iter().map(|&id| self.ask_member(id, request))).await
     }
 
     async fn ask_driver<T: DeserializeOwned>(
@@ -371,6 +374,10 @@ pub(crate) fn remove_duplicates(
     latest.into_values().collect()
 }
 
+fn collect_ids(members: &[(NodeId, SocketAddr)]) -> Vec<NodeId> {
+    members.iter().map(|&(id, _)| id).collect()
+}
+
 fn create_node_records(
     members: &[(NodeId, SocketAddr)],
     statuses: impl IntoIterator<Item = Option<NodeStatus>>,
@@ -380,7 +387,7 @@ fn create_node_records(
     members.iter().zip(statuses).map(create_record).collect()
 }
 
-fn encode_message(message: &impl Serialize) -> Result<Bytes> {
+pub(crate) fn encode_message(message: &impl Serialize) -> Result<Bytes> {
     let encoded = postcard::to_stdvec(message);
     encoded.map(Bytes::from).map_err(|error| Error::internal(error.to_string()))
 }

@@ -69,8 +69,7 @@ pub struct QueryRecord {
     pub(crate) usage: Option<QueryUsage>,
     /// Set together with `usage`.
     pub(crate) waiting_for: Option<String>,
-    /// The greater of [`QueryHeader::query_log_days`] and the `--query-log-days` of the node whose
-    /// history has the record.
+    /// The `--query-log-days` of the client's node.
     pub(crate) log_retention_days: u32,
 }
 
@@ -258,11 +257,6 @@ impl QueryRecord {
     /// Withholds the error's message unless `grants` still allow what the query read.
     pub fn redact_error(&mut self, grants: &Grants) {
         self.error = self.error.as_ref().map(|it| grants.redact_error(it, &self.required_grants));
-    }
-
-    /// Returns the Unix time in microseconds at which a finished query ended.
-    pub(crate) fn get_end(&self) -> u64 {
-        self.started_at_micros.saturating_add(self.elapsed_micros)
     }
 
     /// Returns whether the query can be among the slowest dashboard queries.

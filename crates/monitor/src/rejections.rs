@@ -1,11 +1,22 @@
 //! The errors that clients get without the ledger recording them, with their metric and log lines.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, WorkloadClass};
+use tokio::time::sleep;
 
+use crate::Monitor;
+use crate::monitor::Request;
+use crate::replicas::list_successors;
+
+/// The longest that an error waits for a second copy of its record.
+const COPY_TIMEOUT: Duration = Duration::from_millis(100);
+/// If no peer has the record after this time, it is also written to the store.
+const SPOOL_DELAY: Duration = Duration::from_millis(10);
 /// The minimum interval between two log lines for one SQLSTATE.
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -23,6 +34,35 @@ pub struct Rejection<'a> {
     pub elapsed: Duration,
     /// What the client got.
     pub error: &'a Error,
+}
+
+impl Monitor {
+    /// Adds a statement that has just failed at this node. Unless the error is the busy error, it
+    /// returns once a peer or the store has the record, or after 100 ms.
+    pub async fn record_rejection(&self, rejection: &Rejection<'_>) {
+        let record = self.history.add_rejection(rejection);
+        if rejection.error.kind == ErrorKind::Busy || record.log_retention_days == 0 {
+            return;
+        }
+        let (request, members) = (Request::StoreUnlogged(Arc::new(record)), self.list_member_ids());
+        let copies: FuturesUnordered<_> = list_successors(&members, self.history.get_node_id())
+            .map(|peer| self.ask_member::<()>(peer, &request))
+            .collect();
+        let (has_peers, (_, end_sequence)) =
+            (!copies.is_empty(), self.history.list_unlogged(u64::MAX));
+        let write_spool = async {
+            if has_peers {
+                sleep(SPOOL_DELAY).await;
+            }
+            self.history.spool_request.notify_one();
+            _ = self.history.spooled_end.subscribe().wait_for(|&end| end >= end_sequence).await;
+        };
+        tokio::select! {
+            true = copies.any(|reply| std::future::ready(reply.is_some())) => {}
+            () = write_spool => {}
+            () = sleep(COPY_TIMEOUT) => {}
+        }
+    }
 }
 
 pub(crate) fn get_rejection_counter(class: WorkloadClass, kind: ErrorKind) -> metrics::Counter {

@@ -14,7 +14,7 @@ use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use shoal_core::NodeId;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::latency::{LatencySeries, RETENTION_MICROS};
 use crate::monitor::Request;
@@ -28,8 +28,6 @@ const SUCCESSOR_COUNT: usize = 2;
 const MAX_COPY_COUNT: usize = 256;
 /// The rows of each list that a copy divides among its users, who may see only their own queries.
 const USER_ROW_COUNT: usize = 500;
-/// Exceeds the time in which a drained node writes its last records and reports that.
-pub(crate) const ADOPTION_DELAY: Duration = Duration::from_secs(10);
 
 /// The progress of one node's history. A later position is greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -94,43 +92,37 @@ impl HistoryCopy {
     }
 }
 
-/// The replicas on one node, each with the time at which it last advanced.
+/// The replicas on one node.
 #[derive(Default)]
-pub(crate) struct ReplicaStore(Mutex<HashMap<NodeId, (Replica, Instant)>>);
+pub(crate) struct ReplicaStore(Mutex<HashMap<NodeId, Replica>>);
 
 impl ReplicaStore {
     pub(crate) fn store_replica(&self, replica: Replica) {
         let mut replicas = self.lock_replicas();
-        if let Some((stored, received_at)) = replicas.get_mut(&replica.node_id) {
-            // The holders of a departed node's replica send it to each other.
-            if replica.history.position > stored.history.position {
-                *received_at = Instant::now();
-            }
-            stored.merge_replica(replica);
-        } else {
-            replicas.insert(replica.node_id, (replica, Instant::now()));
+        match replicas.get_mut(&replica.node_id) {
+            Some(stored) => stored.merge_replica(replica),
+            None => _ = replicas.insert(replica.node_id, replica),
         }
         if replicas.len() > MAX_COPY_COUNT
             && let Some((&oldest, _)) =
-                replicas.iter().min_by_key(|(_, (it, _))| it.history.position.unix_micros)
+                replicas.iter().min_by_key(|(_, it)| it.history.position.unix_micros)
         {
             replicas.remove(&oldest);
         }
     }
 
     pub(crate) fn find_replica(&self, node_id: NodeId) -> Option<Replica> {
-        self.lock_replicas().get(&node_id).map(|(replica, _)| replica.clone())
+        self.lock_replicas().get(&node_id).cloned()
     }
 
     pub(crate) fn list_positions(&self) -> HashMap<NodeId, Position> {
-        self.lock_replicas().iter().map(|(&id, (it, _))| (id, it.history.position)).collect()
+        self.lock_replicas().iter().map(|(&id, it)| (id, it.history.position)).collect()
     }
 
     /// Removes the expired replicas before it returns the others.
-    fn lock_replicas(&self) -> MutexGuard<'_, HashMap<NodeId, (Replica, Instant)>> {
+    fn lock_replicas(&self) -> MutexGuard<'_, HashMap<NodeId, Replica>> {
         let (mut replicas, now_micros) = (self.0.lock(), get_unix_micros());
-        replicas
-            .retain(|_, (it, _)| it.history.position.unix_micros + RETENTION_MICROS > now_micros);
+        replicas.retain(|_, it| it.history.position.unix_micros + RETENTION_MICROS > now_micros);
         replicas
     }
 }
@@ -143,19 +135,10 @@ impl Monitor {
     pub async fn run_replication(self: Arc<Self>) {
         let mut confirmations = Confirmations::new();
         loop {
-            let started_at = Instant::now();
             sleep(REPLICATION_INTERVAL).await;
             self.recent_members.record_members(&self.node.list_members());
             let replication = self.send_replicas(&confirmations, false);
-            let (latest, ()) = tokio::join!(replication, self.send_foreign_outcomes());
-            // A successor whose replica does not advance may adopt it.
-            let is_stalled = |(key, position): (&(NodeId, NodeId), &Position)| {
-                key.0 == self.history.get_node_id() && latest.get(key) <= Some(position)
-            };
-            if started_at.elapsed() > ADOPTION_DELAY / 2 || confirmations.iter().any(is_stalled) {
-                self.history.mark_uncertain();
-            }
-            confirmations = latest;
+            (confirmations, ()) = tokio::join!(replication, self.send_foreign_outcomes());
         }
     }
 
@@ -216,43 +199,13 @@ impl Monitor {
         Replica { node_id, peer_address, has_drained, history }
     }
 
-    /// Takes over the records that departed nodes did not write to the query log, if this node is
-    /// their first successor.
-    pub(crate) fn adopt_unlogged_records(&self) {
-        let members = self.list_member_ids();
-        for (&node_id, (replica, received_at)) in self.replicas.lock_replicas().iter_mut() {
-            if !members.contains(&node_id)
-                && received_at.elapsed() >= ADOPTION_DELAY
-                && self.is_first_successor(&members, node_id)
-            {
-                self.adopt_replica(replica);
-            }
+    /// Takes over the replicated records that nodes other than `live_ids` have not logged.
+    pub(crate) fn adopt_unlogged_records(&self, live_ids: &[NodeId]) {
+        let mut replicas = self.replicas.lock_replicas();
+        for replica in replicas.values_mut().filter(|it| !live_ids.contains(&it.node_id)) {
+            self.history
+                .adopt_unlogged(std::mem::take(&mut replica.history.unlogged).into_values());
         }
-    }
-
-    /// Like [`Self::adopt_unlogged_records`] for a node that exits, and so cannot wait for gossip.
-    pub(crate) async fn adopt_records_of_silent_nodes(&self) {
-        let members = self.list_member_ids();
-        let adopt_if_silent = async |(node_id, position): (NodeId, Position)| {
-            if position.first_unlogged < position.log_end
-                && self.is_first_successor(&members, node_id)
-                && self.ask_member::<()>(node_id, &Request::Ping).await.is_none()
-                && let Some((replica, _)) = self.replicas.lock_replicas().get_mut(&node_id)
-            {
-                self.adopt_replica(replica);
-            }
-        };
-        join_all(self.replicas.list_positions().into_iter().map(adopt_if_silent)).await;
-    }
-
-    fn is_first_successor(&self, members: &[NodeId], node_id: NodeId) -> bool {
-        list_successors(members, node_id).next() == Some(self.history.get_node_id())
-    }
-
-    fn adopt_replica(&self, replica: &mut Replica) {
-        let HistoryCopy { position, unlogged, .. } = &mut replica.history;
-        position.first_unlogged = position.log_end;
-        self.history.adopt_unlogged(std::mem::take(unlogged).into_values());
     }
 
     /// `holders` has each member that answered, with the positions of its replicas. Returns the
@@ -286,7 +239,7 @@ impl Monitor {
 }
 
 /// `members` is sorted, and need not contain `node_id`.
-fn list_successors(members: &[NodeId], node_id: NodeId) -> impl Iterator<Item = NodeId> {
+pub(crate) fn list_successors(members: &[NodeId], node_id: NodeId) -> impl Iterator<Item = NodeId> {
     let (before, after) = members.split_at(members.partition_point(|&it| it <= node_id));
     after.iter().chain(before).copied().filter(move |&it| it != node_id).take(SUCCESSOR_COUNT)
 }

@@ -1,8 +1,7 @@
 //! Monitors of several nodes, connected in memory.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -11,6 +10,7 @@ use arrow::array::AsArray;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::TryStreamExt;
+use itertools::Itertools;
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
@@ -18,14 +18,13 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use shoal_core::{
-    AttemptKind, AttemptOutcome, AttemptProfile, Grants, NodeId, QueryId, QueryProfile, Result,
-    StageProfile, TablePattern, WorkloadClass,
+    AttemptKind, AttemptOutcome, AttemptProfile, ErrorKind, Grants, NodeId, QueryId, QueryProfile,
+    Result, StageProfile, TablePattern, WorkloadClass,
 };
-use shoal_ledger::{Manifest, Outcome, StoreTime};
+use shoal_ledger::{Manifest, ManifestLog, Outcome, Period, StoreTime, create_query_id};
 use tokio::time::sleep;
 
-use crate::log_files::{FileStem, MARKER_DIRECTORY};
-use crate::log_rows::LogRows;
+use crate::log_files::Series;
 use crate::overview::QueryLists;
 use crate::query_log::{MAX_SKIPPED_INTERVALS, WRITE_INTERVAL};
 use crate::record::get_unix_micros;
@@ -44,6 +43,7 @@ struct TestCluster {
     reply_bytes: AtomicUsize,
     store: Arc<InMemory>,
     ledger: Arc<TestLedger>,
+    started_at: StoreTime,
 }
 
 struct TestNode(Weak<TestCluster>);
@@ -96,33 +96,43 @@ impl MonitoredNode for TestNode {
     }
 }
 
-/// Its clock is ahead of the store's modification times, which ignore Tokio's paused time.
 #[derive(Default)]
 struct TestLedger {
     manifests: Mutex<HashMap<QueryId, Manifest>>,
-    registered_ids: Mutex<HashSet<NodeId>>,
+    active_ids: Mutex<Vec<QueryId>>,
+    read_count: AtomicUsize,
+}
+
+impl TestLedger {
+    /// Commits a query that no node has a record of.
+    fn commit_query(&self, age_hours: u64) -> QueryId {
+        let mut manifest = create_manifest(NodeId(9), "maria");
+        let started_at = StoreTime(get_unix_micros()) - Duration::from_hours(age_hours);
+        let query_id = create_query_id(rand::random(), started_at, Duration::ZERO, 7);
+        manifest.header.query_id = query_id;
+        self.manifests.lock().insert(query_id, manifest);
+        query_id
+    }
 }
 
 #[async_trait]
 impl LogLedger for TestLedger {
-    fn get_store_time(&self) -> StoreTime {
-        StoreTime(get_unix_micros()) + 2 * WRITE_INTERVAL
+    async fn list_periods(&self) -> Result<Vec<Period>> {
+        Ok(self.manifests.lock().keys().filter_map(|&id| Period::from_id(id)).unique().collect())
     }
 
-    async fn has_format_1_members(&self) -> Result<bool> {
-        Ok(false)
+    async fn list_active_queries(&self) -> Result<Vec<QueryId>> {
+        Ok(self.active_ids.lock().clone())
     }
 
-    async fn list_registered_ids(&self, _: Duration) -> Result<HashSet<NodeId>> {
-        Ok(self.registered_ids.lock().clone())
+    async fn list_finished_queries(&self, period: Period) -> Result<Vec<QueryId>> {
+        let manifests = self.manifests.lock();
+        Ok(manifests.keys().copied().filter(|&id| Period::from_id(id) == Some(period)).collect())
     }
 
-    async fn list_commits(&self, _: Range<StoreTime>) -> Result<HashMap<QueryId, StoreTime>> {
-        Ok(self.manifests.lock().keys().map(|&id| (id, StoreTime(get_unix_micros()))).collect())
-    }
-
-    async fn find_manifest(&self, query_id: QueryId) -> Result<Option<Manifest>> {
-        Ok(self.manifests.lock().get(&query_id).cloned())
+    async fn read_manifest(&self, query_id: QueryId) -> Result<Option<(Manifest, StoreTime)>> {
+        self.read_count.fetch_add(1, Ordering::Relaxed);
+        Ok(self.manifests.lock().get(&query_id).map(|it| (it.clone(), StoreTime(0))))
     }
 }
 
@@ -152,16 +162,36 @@ impl TestCluster {
                 reply_bytes: AtomicUsize::new(0),
                 store: Arc::default(),
                 ledger: Arc::default(),
+                started_at: StoreTime(get_unix_micros()),
             }
         })
     }
 
     fn finish_query(&self, node_index: usize, user: &str, elapsed_millis: u64) -> QueryId {
-        let manifest = create_manifest(NodeId(node_index as u64), user);
+        let mut manifest = create_manifest(NodeId(node_index as u64), user);
+        let days = self.monitors[node_index].history.log_retention_days;
+        manifest.header.query_log_days = days;
+        manifest.header.query_id =
+            create_query_id(rand::random(), self.started_at, Duration::ZERO, days);
         let profile = QueryProfile { elapsed_micros: 1000 * elapsed_millis, ..Default::default() };
         self.monitors[node_index].history.record_outcome(&manifest, profile);
         self.ledger.manifests.lock().insert(manifest.header.query_id, manifest.clone());
         manifest.header.query_id
+    }
+
+    /// Returns the time for which the error waited.
+    async fn reject_statement(&self, node_index: usize, kind: ErrorKind) -> Duration {
+        let rejection = Rejection {
+            user: "maria",
+            application_name: "",
+            class: WorkloadClass::Dashboard,
+            sql: &"x".repeat(8000),
+            elapsed: Duration::ZERO,
+            error: &shoal_core::Error::new(kind, "expected by the test"),
+        };
+        let started_at = tokio::time::Instant::now();
+        self.monitors[node_index].record_rejection(&rejection).await;
+        started_at.elapsed()
     }
 
     fn create_log(&self, node_index: usize) -> Arc<QueryLog> {
@@ -179,7 +209,7 @@ impl TestCluster {
         Arc::new(QueryLog::new(monitor, (store, Path::from("log")), self.ledger.clone()))
     }
 
-    /// Leaves out the spools and markers of nodes, as a reader of the table does.
+    /// Leaves out the spools and the cursor, as a reader of the table does.
     async fn list_files(&self) -> Vec<Path> {
         let paths = self.store.list(None).map_ok(|object| object.location);
         let paths: Vec<Path> = paths.try_collect().await.unwrap();
@@ -454,19 +484,21 @@ async fn log_with_a_retention_of_zero_writes_nothing() {
 async fn only_whole_expired_days_are_deleted() {
     let cluster = TestCluster::start(1);
     let log = cluster.create_log(0);
-    let parse_stem = |text: &str| FileStem { time: text.parse().unwrap(), id: 1 };
-    let expired = log.files.format_path(parse_stem("2030-02-26T23:59:59Z"), 2);
+    let format_path = |time: &str, retention_days| {
+        log.files.format_path(Series { minute: time.parse().unwrap(), retention_days }, 1)
+    };
+    let expired = format_path("2030-02-26T23:59:59Z", 2);
     let kept = [
         Path::from("log/log_date=2020-01-01/other.parquet"),
-        log.files.format_path(parse_stem("2030-02-01T00:00:00Z"), 90),
-        log.files.format_path(parse_stem("2030-02-27T00:00:00Z"), 2),
+        format_path("2030-02-01T00:00:00Z", 90),
+        format_path("2030-02-27T00:00:00Z", 2),
         Path::from("log/other/file"),
     ];
     for path in kept.iter().chain([&expired]) {
         cluster.store.put(path, "".into()).await.unwrap();
     }
 
-    log.files.delete_expired_files("2030-03-01".parse().unwrap(), Some(2)).await.unwrap();
+    log.files.delete_expired_files("2030-03-01".parse().unwrap(), 2).await.unwrap();
 
     assert_eq!(cluster.list_files().await, kept);
 }
@@ -481,7 +513,7 @@ async fn files_of_format_1_are_kept_for_the_days_that_they_span() {
     let log = cluster.create_log(0);
 
     for (today, min_days, expected_count) in
-        [("2030-03-02", Some(7), 2), ("2030-03-03", None, 2), ("2030-03-03", Some(7), 0)]
+        [("2030-03-02", 7, 2), ("2030-03-03", 0, 2), ("2030-03-03", 7, 0)]
     {
         log.files.delete_expired_files(today.parse().unwrap(), min_days).await.unwrap();
         assert_eq!(cluster.list_files().await.len(), expected_count, "{today}");
@@ -499,23 +531,6 @@ async fn collector_writes_each_record_with_the_retention_of_its_node() {
     let paths = cluster.list_files().await;
     let suffixes = paths.iter().map(|path| path.as_ref().rsplit('-').next().unwrap());
     assert_eq!(BTreeSet::from_iter(suffixes), ["1d.parquet", "90d.parquet"].into());
-}
-
-#[tokio::test(start_paused = true)]
-async fn records_of_a_node_without_peers_survive_its_crash() {
-    let cluster = TestCluster::start(2);
-    *cluster.departed.lock() = [NodeId(1)].into();
-    let writer = tokio::spawn(cluster.create_log(0).run_writer());
-    let query_id = cluster.finish_query(0, "maria", 1);
-    sleep(2 * REPLICATION_INTERVAL).await;
-
-    writer.abort();
-    *cluster.departed.lock() = [NodeId(0)].into();
-    tokio::spawn(cluster.create_log(1).run_writer());
-    sleep(3 * WRITE_INTERVAL).await;
-
-    assert_eq!(cluster.read_logged_ids().await, [query_id]);
-    assert!(cluster.list_files().await[0].as_ref().ends_with("-7d.parquet"));
 }
 
 #[tokio::test(start_paused = true)]
@@ -549,27 +564,43 @@ async fn records_that_would_overflow_the_buffer_are_written_early() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn crashed_node_has_each_query_once_from_the_log_its_spool_and_the_manifests() {
-    let cluster = TestCluster::start(2);
-    *cluster.departed.lock() = [NodeId(1)].into();
-    let writer = tokio::spawn(cluster.create_log(0).run_writer());
-    let mut ids = Vec::new();
-    for delay in [WRITE_INTERVAL, 2 * REPLICATION_INTERVAL, Duration::ZERO] {
-        ids.push(cluster.finish_query(0, "maria", 1));
-        sleep(delay.mul_f64(1.1)).await;
-    }
+async fn concurrent_recoveries_log_each_manifest_once_and_read_only_the_unlogged() {
+    let cluster = TestCluster::start(3);
+    let mut ids = vec![cluster.finish_query(1, "maria", 1)];
+    cluster.create_log(0).log_queries(ids.clone()).await.unwrap();
+    assert_eq!(cluster.ledger.read_count.load(Ordering::Relaxed), 0);
 
-    writer.abort();
-    *cluster.departed.lock() = [NodeId(0)].into();
-    cluster.ledger.registered_ids.lock().insert(NodeId(0));
-    tokio::spawn(cluster.create_log(1).run_writer());
-    sleep(3 * WRITE_INTERVAL).await;
-    assert_eq!(cluster.read_logged_ids().await.len(), 2, "a registered node may still run");
-    cluster.ledger.registered_ids.lock().clear();
-    sleep(3 * WRITE_INTERVAL).await;
+    ids.extend((0..3000).map(|index| cluster.ledger.commit_query(index % 2 * 50)));
+    let all_ids = [&ids[..], &[cluster.ledger.commit_query(9 * 24)]].concat();
+    let logs = [0, 1, 2].map(|index| {
+        let wait_put_per_call = Duration::from_secs(4 * index as u64 + 1);
+        cluster
+            .create_throttled_log(index, ThrottleConfig { wait_put_per_call, ..Default::default() })
+    });
+    futures::future::try_join_all(logs.iter().map(|log| log.log_queries(all_ids.clone())))
+        .await
+        .unwrap();
 
     ids.sort();
-    assert_eq!(cluster.read_logged_ids().await, ids);
+    assert!(cluster.read_logged_ids().await == ids);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rejected_statement_survives_a_crash_right_after_its_error() {
+    for has_peer in [true, false] {
+        let cluster = TestCluster::start(2);
+        cluster.paused.lock().extend((!has_peer).then_some(NodeId(1)));
+        let writer = tokio::spawn(cluster.create_log(0).run_writer());
+        assert!(cluster.reject_statement(0, ErrorKind::Unsupported).await.as_millis() < 100);
+
+        writer.abort();
+        *cluster.departed.lock() = [NodeId(0)].into();
+        tokio::spawn(cluster.create_log(1).run_writer());
+        sleep(3 * WRITE_INTERVAL).await;
+        assert_eq!(cluster.read_logged_ids().await.len(), 1);
+        cluster.paused.lock().insert(NodeId(1));
+        assert_eq!(cluster.reject_statement(0, ErrorKind::Unsupported).await.as_millis(), 100);
+    }
 }
 
 #[tokio::test]
@@ -610,36 +641,24 @@ async fn elapsed_time_ignores_a_step_of_either_clock_at_the_accepting_node() {
     }
 }
 
-/// Every object has the modification time of the restore.
 #[tokio::test(start_paused = true)]
-async fn restored_ledger_repeats_no_row_and_revives_no_expired_one() {
-    let cluster = TestCluster::start(2);
-    *cluster.departed.lock() = [NodeId(0)].into();
-    let log = cluster.create_log(1);
-    let commit_query = |age_hours: u64| {
-        let mut manifest = create_manifest(NodeId(0), "maria");
-        manifest.header.accepted_at = StoreTime(get_unix_micros() - age_hours * 3_600_000_000);
-        cluster.ledger.manifests.lock().insert(manifest.header.query_id, manifest.clone());
-        Arc::new(QueryRecord::from_manifest(&manifest, 0))
-    };
-    let mut expected_ids = vec![commit_query(2).query_id];
-    for (age_hours, row_count) in [(2, 3000), (50, 1)] {
-        let records: Vec<_> = (0..row_count).map(|_| commit_query(age_hours)).collect();
-        expected_ids.extend(records.iter().map(|record| record.query_id));
-        let stem = FileStem { time: chrono::Utc::now() - Duration::from_hours(age_hours), id: 1 };
-        log.files.write_file(&log.files.format_path(stem, 7), LogRows::new(records)).await.unwrap();
-    }
-    commit_query(9 * 24);
-    let marker = log.files.format_node_path(MARKER_DIRECTORY, NodeId(0), 7);
-    log.files.write_marker(&marker).await.unwrap();
+async fn manifest_that_follows_the_comparison_of_its_period_is_logged_after_a_restart() {
+    let cluster = TestCluster::start(1);
+    let mut ids = [3, 2].map(|age_hours| cluster.ledger.commit_query(age_hours));
+    let manifest = cluster.ledger.manifests.lock().remove(&ids[0]).unwrap();
+    cluster.ledger.active_ids.lock().push(ids[0]);
+    let writer = tokio::spawn(cluster.create_log(0).run_writer());
+    sleep(2 * WRITE_INTERVAL).await;
+    assert_eq!(cluster.read_logged_ids().await, [ids[1]]);
 
-    tokio::spawn(log.run_writer());
-    sleep(3 * WRITE_INTERVAL).await;
+    writer.abort();
+    cluster.ledger.manifests.lock().insert(ids[0], manifest);
+    cluster.ledger.active_ids.lock().clear();
+    tokio::spawn(cluster.create_log(0).run_writer());
+    sleep(WRITE_INTERVAL).await;
 
-    expected_ids.sort();
-    let logged_ids = cluster.read_logged_ids().await;
-    assert_eq!(logged_ids.len(), expected_ids.len());
-    assert!(logged_ids == expected_ids);
+    ids.sort();
+    assert_eq!(cluster.read_logged_ids().await, ids);
 }
 
 #[tokio::test(start_paused = true)]
@@ -663,24 +682,11 @@ async fn records_that_a_peer_adopted_during_a_pause_are_logged_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn lookup_covers_a_record_from_a_skewed_clock() {
-    let cluster = TestCluster::start(1);
-    let log = cluster.create_log(0);
-    let written_at = chrono::Utc::now() - Duration::from_secs(200);
-
-    for skew_minutes in [-15, 0, 10, 15] {
-        let ended_at = written_at + chrono::TimeDelta::minutes(skew_minutes);
-        let since = log.estimate_first_write(Some(ended_at.timestamp_micros() as u64));
-        assert!(since <= written_at, "the lookup skips the file at a skew of {skew_minutes} min");
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn logged_record_is_not_repeated_while_the_log_cannot_be_read() {
     let cluster = TestCluster::start(1);
     let query_id = cluster.finish_query(0, "maria", 1);
     let history = &cluster.monitors[0].history;
-    let (records, _) = history.list_unlogged();
+    let (records, _) = history.list_unlogged(0);
     cluster.create_log(0).write_last_records().await;
     history.adopt_unlogged(records);
 
@@ -708,24 +714,6 @@ async fn drain_during_a_slow_write_of_the_collector_repeats_no_record() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn unreadable_log_delays_only_the_records_that_it_may_have() {
-    let cluster = TestCluster::start(1);
-    let uncertain_id = cluster.finish_query(0, "maria", 1);
-    cluster.monitors[0].history.mark_uncertain();
-    let certain_id = cluster.finish_query(0, "maria", 1);
-
-    let config = ThrottleConfig { wait_get_per_call: WRITE_INTERVAL, ..Default::default() };
-    cluster.create_throttled_log(0, config).write_last_records().await;
-    assert_eq!(cluster.read_logged_ids().await, [certain_id]);
-    tokio::spawn(cluster.create_log(0).run_writer());
-    sleep(WRITE_INTERVAL).await;
-
-    let mut ids = [uncertain_id, certain_id];
-    ids.sort();
-    assert_eq!(cluster.read_logged_ids().await, ids);
-}
-
-#[tokio::test(start_paused = true)]
 async fn record_that_several_draining_nodes_adopted_is_logged_once() {
     let cluster = TestCluster::start(4);
     let mut ids = [0, 1, 2, 3].map(|index| cluster.finish_query(index, "maria", 1));
@@ -733,7 +721,7 @@ async fn record_that_several_draining_nodes_adopted_is_logged_once() {
         ThrottleConfig { wait_put_per_call: Duration::from_millis(100), ..Default::default() };
     let logs = [1, 2, 3].map(|index| cluster.create_throttled_log(index, config));
     for log in &logs {
-        log.monitor.history.adopt_unlogged(cluster.monitors[0].history.list_unlogged().0);
+        log.monitor.history.adopt_unlogged(cluster.monitors[0].history.list_unlogged(0).0);
     }
 
     futures::future::join_all(logs.iter().map(|log| log.write_last_records())).await;
@@ -746,17 +734,10 @@ async fn record_that_several_draining_nodes_adopted_is_logged_once() {
 async fn flood_of_refused_statements_is_logged() {
     let cluster = TestCluster::start(2);
     (0..2).for_each(|index| drop(tokio::spawn(cluster.create_log(index).run_writer())));
-    let rejection = Rejection {
-        user: "maria",
-        application_name: "",
-        class: WorkloadClass::Dashboard,
-        sql: &"x".repeat(8000),
-        elapsed: Duration::ZERO,
-        error: &shoal_core::Error::new(shoal_core::ErrorKind::Busy, "expected by the test"),
-    };
-
     for _ in 0..10 {
-        (0..200).for_each(|_| cluster.monitors[1].history.record_rejection(&rejection));
+        for _ in 0..200 {
+            assert!(cluster.reject_statement(1, ErrorKind::Busy).await.is_zero());
+        }
         sleep(Duration::from_secs(1)).await;
     }
     sleep(WRITE_INTERVAL).await;

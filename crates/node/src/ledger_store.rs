@@ -1,5 +1,6 @@
 //! The ledger's environment in production: an object store and Tokio's clock.
 
+use std::collections::BTreeMap;
 use std::future::ready;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -13,8 +14,10 @@ use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_ledger::{CLUSTER_KEY, ListEntry, RecordStore, StoreTime, StoredObject};
-use shoal_storage::{Storage, attribute_to_store, is_failed_precondition, is_out_of_space};
+use shoal_ledger::{CLUSTER_KEY, ListEntry, PAGE_SIZE, RecordStore, StoreTime, StoredObject};
+use shoal_storage::{
+    Storage, attribute_to_store, is_directory_bucket, is_failed_precondition, is_out_of_space,
+};
 use tokio::sync::Semaphore;
 
 use crate::control::report_shutdown;
@@ -116,7 +119,14 @@ impl LedgerStore {
     }
 
     fn list_objects(&self, prefix: &Path) -> impl Stream<Item = Result<ListEntry>> {
-        self.store.list(Some(prefix)).map_err(classify_error).map_ok(|object| ListEntry {
+        self.convert_listing(self.store.list(Some(prefix)))
+    }
+
+    fn convert_listing(
+        &self,
+        objects: impl Stream<Item = object_store::Result<ObjectMeta>>,
+    ) -> impl Stream<Item = Result<ListEntry>> {
+        objects.map_err(classify_error).map_ok(|object| ListEntry {
             key: object.location.as_ref()[self.root.as_ref().len()..]
                 .trim_start_matches('/')
                 .to_owned(),
@@ -208,6 +218,34 @@ impl RecordStore for LedgerStore {
     async fn list(&self, directory: &str) -> Result<Vec<ListEntry>> {
         self.check_mount().await?;
         self.list_objects(&self.resolve_key(directory)).try_collect().await
+    }
+
+    async fn list_page(&self, directory: &str, start_after: &str) -> Result<Vec<ListEntry>> {
+        self.check_mount().await?;
+        let prefix = self.resolve_key(directory);
+        let mut entries = self.convert_listing(match start_after {
+            "" => self.store.list(Some(&prefix)),
+            key => self.store.list_with_offset(Some(&prefix), &self.resolve_key(key)),
+        });
+        if !self.is_local && !self.url.split('/').nth(2).is_some_and(is_directory_bucket) {
+            return entries.take(PAGE_SIZE).try_collect().await;
+        }
+        // These stores do not sort.
+        let mut page = BTreeMap::new();
+        while let Some(entry) = entries.try_next().await? {
+            page.insert(entry.key.clone(), entry);
+            if page.len() > PAGE_SIZE {
+                page.pop_last();
+            }
+        }
+        Ok(page.into_values().collect())
+    }
+
+    async fn list_directories(&self, directory: &str) -> Result<Vec<String>> {
+        self.check_mount().await?;
+        let listing = self.store.list_with_delimiter(Some(&self.resolve_key(directory))).await;
+        let paths = listing.map_err(classify_error)?.common_prefixes;
+        Ok(paths.iter().filter_map(|path| path.filename().map(String::from)).collect())
     }
 
     async fn find_any_key(&self) -> Result<Option<String>> {

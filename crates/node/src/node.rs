@@ -124,7 +124,8 @@ impl Node {
         )
         .await?;
         let ledger_store = Arc::new(LedgerStore::open(&storage, &options.ledger_url)?);
-        let ledger = Arc::new(Ledger::new(id, ledger_store).with_hedging(is_hedging_enabled));
+        let ledger = Ledger::new(id, ledger_store).with_hedging(is_hedging_enabled);
+        let ledger = Arc::new(ledger.with_file_limit(options.result_storage_limit_bytes));
 
         let result_retention = options.result_retention.max(MIN_RETENTION);
         let cluster_id = ledger.get_cluster_id().await?;

@@ -57,6 +57,8 @@ pub struct NodeOptions {
     pub result_retention: Duration,
     /// The most that this node's attempts write to the ledger for one query's result.
     pub result_limit_bytes: u64,
+    /// The most that the result files of all queries and nodes take in the ledger.
+    pub result_storage_limit_bytes: Option<u64>,
     /// The limits of single queries, by workload class and user. A replacement applies to later queries.
     pub limits: Arc<ArcSwap<LimitPolicy>>,
     /// How many days after its end a day of the query log is deleted. With 0, there is no log.

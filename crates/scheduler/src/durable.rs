@@ -162,11 +162,14 @@ impl Response {
 
 async fn take_over(
     ledger: &Ledger,
-    query: RunningQuery,
+    mut query: RunningQuery,
     epoch: Epoch,
     admit_graph: impl AsyncFnOnce(&RunningQuery) -> Result<Option<Arc<QueryGraph>>>,
 ) -> Result<Takeover> {
     let Some(graph) = admit_graph(&query).await? else {
+        if !query.is_released && query.time_since_loss.is_none() {
+            query.time_since_loss = ledger.measure_checkpoint_age(&query).await;
+        }
         return Ok(Takeover::Deferred(Box::new(query)));
     };
     let (stored, checkpoint) = futures::try_join!(

@@ -45,7 +45,10 @@ pub(crate) async fn parse_script(
         true => admit_long_script(service, session, sql).await,
         false => split_script(sql),
     };
-    script.inspect_err(|error| service.record_rejection(session, sql, error))
+    if let Err(error) = &script {
+        service.record_rejection(session, sql, error).await;
+    }
+    script
 }
 
 /// A catalog query needs its tree while it runs, so that must leave the quota for parsing.

@@ -84,7 +84,7 @@ pub trait QueryService: Send + Sync + 'static {
     async fn cancel(&self, user: &str, id: QueryId) -> Result<QueryStatus>;
 
     /// Counts and logs an error for `sql` that no other method of this service returned.
-    fn record_rejection(&self, _session: &Session, _sql: &str, _error: &Error) {}
+    async fn record_rejection(&self, _session: &Session, _sql: &str, _error: &Error) {}
 
     /// Returns the quotas for clients' messages, statements and portals.
     fn get_request_memory(&self) -> &RequestMemory {

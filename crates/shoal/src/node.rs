@@ -102,6 +102,9 @@ pub(crate) struct NodeArguments {
     /// A query fails once this node's tasks have written this much of its result to the ledger
     #[arg(long, value_name = "SIZE", default_value = "16GiB")]
     result_limit: ByteSize,
+    /// The most that the result files of the whole cluster take in the ledger; keep it below the store's capacity [default: no limit]
+    #[arg(long, value_name = "SIZE")]
+    result_storage_limit: Option<ByteSize>,
     /// How many days the query log keeps; 0 turns it off
     #[arg(long, value_name = "N", default_value_t = 7)]
     query_log_days: u32,
@@ -173,6 +176,7 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         cache_directory: arguments.cache_dir,
         disk_cache_bytes: arguments.disk_cache_limit.unwrap_or(memory_limit * 10_u64).as_u64(),
         result_retention: arguments.result_retention,
+        result_storage_limit_bytes: arguments.result_storage_limit.map(|size| size.as_u64()),
         result_limit_bytes: arguments.result_limit.as_u64(),
         limits: Arc::new(ArcSwap::from_pointee(config.limits)),
         query_log_days: arguments.query_log_days,

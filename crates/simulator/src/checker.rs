@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use shoal_core::{AttemptId, ErrorKind, NodeId, QueryId, Result};
-use shoal_ledger::{Epoch, Manifest, Outcome, QueryHeader};
+use shoal_ledger::{Epoch, Manifest, Outcome, Period, QueryHeader};
 
 use crate::clients::{TABLE_NAME, TAKEOVER_TIMEOUT, decode_rows};
 use crate::scenario::FAULTS_END;
@@ -107,7 +107,7 @@ impl Checker {
     }
 }
 
-/// Reads a record as `docs/guarantees.md` describes it, without the ledger's own decoder.
+/// Reads a record as `docs/contributing/ledger-format.md` describes it, without the ledger's own decoder.
 fn parse_record<T: DeserializeOwned>(bytes: &[u8]) -> (T, &[u8]) {
     #[derive(Deserialize)]
     struct Envelope<T> {
@@ -249,7 +249,8 @@ impl World {
             if self.may_have_expired(index) {
                 continue;
             }
-            let key = format!("results/{:x}/{query_id}.manifest", query_id.0 >> 124);
+            let period = Period::from_id(query_id).expect("the ID is of format 3");
+            let key = format!("results/{period}/{query_id}.manifest");
             if self.objects.get_object(&key).is_none_or(|stored| parse_manifest(stored) != manifest)
             {
                 return Err(format!("the manifest of query {query_id} was lost or replaced"));
@@ -257,10 +258,11 @@ impl World {
             let query = &self.queries[index];
             match manifest.outcome {
                 Outcome::Succeeded(result) => {
-                    let files =
-                        result.files.iter().filter_map(|file| self.objects.get_object(&file.key));
-                    let chunks = files.chain([&result.inline]).filter(|chunk| !chunk.is_empty());
-                    let rows = chunks.flat_map(|chunk| decode_rows(chunk)).collect();
+                    let files = result.files.iter().filter_map(|file| {
+                        file.decompress_content(self.objects.get_object(&file.key)?.clone()).ok()
+                    });
+                    let chunks = files.chain([result.inline]).filter(|chunk| !chunk.is_empty());
+                    let rows = chunks.flat_map(|chunk| decode_rows(&chunk)).collect();
                     self.verify_result(query_id, Ok(rows))?;
                     statistics.succeeded_count += 1;
                 }

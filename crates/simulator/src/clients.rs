@@ -8,11 +8,12 @@ use futures::future::try_join_all;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use shoal_core::{NodeId, Priority, QueryId, Result, WorkloadClass};
-use shoal_ledger::{Lookup, Manifest, Outcome, QueryHeader, create_query_id};
+use shoal_ledger::{Lookup, Manifest, Outcome, QueryHeader, ResultFile, create_query_id};
 use shoal_scheduler::{Event, Progress, Submission};
 
 use crate::node::{LookupPurpose, Step};
 use crate::scenario::{ACTIVE_PERIOD, USER_QUERY_LIMIT, draw_duration, draw_log_millis};
+use crate::store::STORE_EPOCH;
 use crate::timeline::{Time, Timeline};
 use crate::workload::{QueryShape, Row};
 use crate::world::{Occurrence, World};
@@ -51,7 +52,7 @@ impl Query {
         retention: Duration,
     ) -> Self {
         let query = Self {
-            id: create_query_id(random.random(), retention),
+            id: create_query_id(random.random::<u128>() as u64, STORE_EPOCH, retention, 0),
             shape: QueryShape::generate(random),
             statement_timeout: random
                 .random_bool(0.05)
@@ -202,7 +203,10 @@ impl World {
                 let chunks = match &result.files[..] {
                     [] => Ok(vec![result.inline]),
                     files => {
-                        try_join_all(files.iter().map(|file| ledger.read_result_file(file))).await
+                        let read_file = async |file: &ResultFile| {
+                            file.decompress_content(ledger.read_result_file(file).await?)
+                        };
+                        try_join_all(files.iter().map(read_file)).await
                     }
                 };
                 Step::ResultRead(

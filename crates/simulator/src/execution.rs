@@ -167,7 +167,7 @@ impl World {
     ) -> Result<(), String> {
         match file {
             Ok(file) => {
-                self.uploaded_files.insert(attempt_id, file);
+                self.uploaded_files.insert(attempt_id, (node_id, file));
                 self.store_output(node_id, attempt_id, buckets)
             }
             Err(error) => {
@@ -216,7 +216,13 @@ impl World {
         let read_part = |location: &OutputLocation| {
             let rows = self.fetch_rows(node_id, query_id, &[*location], None)?;
             Ok(match self.uploaded_files.get(&location.attempt_id) {
-                Some(file) => ResultPart::File(file.clone()),
+                Some((writer, file)) => {
+                    let writer = self.nodes.get(writer);
+                    if writer.is_none_or(|it| it.ledger.pin_result_file(query_id, file).is_err()) {
+                        return Err(AttemptError::InputsLost(vec![*location]));
+                    }
+                    ResultPart::File(file.clone())
+                }
                 None => ResultPart::Rows(encode_chunk(&rows)),
             })
         };
@@ -237,7 +243,7 @@ impl World {
 }
 
 fn encode_chunk(rows: &[Row]) -> ResultChunk {
-    ResultChunk { ipc: encode_rows(&rows), row_count: rows.len() as u64 }
+    ResultChunk::new(encode_rows(&rows), rows.len() as u64)
 }
 
 fn encode_rows(rows: &impl serde::Serialize) -> Bytes {

@@ -134,6 +134,9 @@ impl World {
             }
             FaultKind::BrokenLink | FaultKind::FalseUnreachable => {}
             FaultKind::StorePartition => drop(self.outages.store_links.insert(node.machine, until)),
+            FaultKind::FullStore => {
+                self.objects.limit_capacity(self.random.random_range(-500..3000), until)
+            }
             FaultKind::StoreOutage => {
                 self.outages.store_links.extend(machines.map(|machine| (machine, until)))
             }

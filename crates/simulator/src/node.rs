@@ -1,13 +1,15 @@
 //! One simulated process.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::sync::{Arc, LazyLock, mpsc};
+use std::rc::Rc;
+use std::sync::{Arc, LazyLock, Weak, mpsc};
 use std::time::{Duration, Instant};
 
 use futures::executor::LocalPool;
 use futures::task::LocalSpawnExt;
 use shoal_core::{Assignment, AttemptId, NodeId, Priority, QueryId, Result};
-use shoal_ledger::{Ledger, Lookup, QueryHeader, parse_retention_hint};
+use shoal_ledger::{Ledger, Lookup, Period, QueryHeader, RunningQuery};
 use shoal_scheduler::{Event, Peer, Scheduler, SchedulerOptions};
 
 use crate::clients::TAKEOVER_TIMEOUT;
@@ -19,6 +21,9 @@ pub(crate) const ENGINE_VERSION: &str = "simulated";
 
 /// `Instant` has no constructor but this one. Only differences from it are ever observed.
 static CLOCK_ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+/// The ledger clients of all processes, which stand in for requests to a query's drivers.
+pub(crate) type LedgerClients = Rc<RefCell<BTreeMap<NodeId, Weak<Ledger>>>>;
 
 /// Something that a process does when it runs. A paused process does it on resuming.
 #[derive(Debug)]
@@ -124,6 +129,24 @@ impl Node {
         self.futures.spawner().spawn_local(task).expect("the pool is alive");
     }
 
+    /// Starts the task that deletes result files when the store is full.
+    pub(crate) fn start_file_deletion(&self, ledgers: &LedgerClients) {
+        ledgers.borrow_mut().insert(self.peer.id, Arc::downgrade(&self.ledger));
+        let (sender, ledgers) = (self.completions.0.clone(), Rc::clone(ledgers));
+        let fail_query = move |query: RunningQuery, error| {
+            let (header, driver) = (query.header, query.epoch.driver);
+            _ = sender.send(Step::Event(Event::ResultDiscarded { header, driver, error }));
+        };
+        let fence_driver = move |driver, query_id| {
+            let ledger = ledgers.borrow().get(&driver).and_then(Weak::upgrade);
+            std::future::ready(ledger.is_some_and(|it| it.fence_result(query_id)))
+        };
+        self.spawn_task(|ledger| async move {
+            ledger.delete_unused_files(fail_query, fence_driver).await;
+            Step::CollectedGarbage
+        });
+    }
+
     /// Polls the tasks until all of them wait for the store. Returns the steps of those that ended,
     /// and the new requests of the others.
     pub(crate) fn run_tasks(&mut self, now: Time) -> (Vec<Step>, Vec<(Operation, ReplySender)>) {
@@ -158,7 +181,7 @@ impl Node {
             priority,
             accepted_by: self.peer.id,
             accepted_at: self.ledger.get_store_time(),
-            retention: parse_retention_hint(query_id),
+            retention: Period::from_id(query_id).map(Period::get_retention),
             query_log_days: 0,
             engine_version: ENGINE_VERSION.to_owned(),
             statement_timeout: None,

@@ -43,9 +43,11 @@ pub(crate) enum FaultKind {
     FalseUnreachable,
     StorePartition,
     StoreOutage,
+    /// The store has room for little more than its current objects.
+    FullStore,
 }
 
-const FAULT_KINDS: [FaultKind; 15] = [
+const FAULT_KINDS: [FaultKind; 16] = [
     FaultKind::Kill,
     FaultKind::PowerLoss,
     FaultKind::CrashBetweenActions,
@@ -61,6 +63,7 @@ const FAULT_KINDS: [FaultKind; 15] = [
     FaultKind::FalseUnreachable,
     FaultKind::StorePartition,
     FaultKind::StoreOutage,
+    FaultKind::FullStore,
 ];
 
 #[derive(Debug)]

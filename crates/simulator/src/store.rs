@@ -8,12 +8,16 @@ use bytes::Bytes;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_ledger::{ListEntry, RecordStore, StoreTime, StoredObject};
+use shoal_ledger::{ListEntry, PAGE_SIZE, RecordStore, StoreTime, StoredObject};
 
 use crate::timeline::Time;
 
 /// The store's clock reads this when the simulation begins.
 pub(crate) const STORE_EPOCH: StoreTime = StoreTime(1_800_000_000_000_000);
+
+const NO_SPACE_STATUS: &str = "507";
+/// The store counts as full for this long after a refusal.
+const FULL_STORE_PERIOD: Duration = Duration::from_millis(1500);
 
 #[derive(Debug)]
 pub(crate) enum Operation {
@@ -35,7 +39,12 @@ pub(crate) struct Reply {
 pub(crate) type ReplySender = oneshot::Sender<Result<Reply>>;
 
 #[derive(Default)]
-pub(crate) struct Objects(BTreeMap<String, (Bytes, StoreTime)>);
+pub(crate) struct Objects {
+    by_key: BTreeMap<String, (Bytes, StoreTime)>,
+    capacity_bytes: usize,
+    /// The capacity is unlimited from this time.
+    limited_until: Time,
+}
 
 impl Objects {
     pub(crate) fn apply_operation(&mut self, now: Time, operation: &Operation) -> Result<Reply> {
@@ -44,30 +53,46 @@ impl Objects {
         let mut reply = Reply::default();
         match operation {
             Operation::Get(key) => {
-                let object = self.0.get(key).cloned();
+                let object = self.by_key.get(key).cloned();
                 reply.object =
                     object.map(|(bytes, modified_at)| StoredObject { bytes, modified_at });
             }
-            Operation::Create(key, _) if self.0.contains_key(key) => {
+            Operation::Create(key, _) if self.by_key.contains_key(key) => {
                 return Err(create_error("412"));
             }
-            Operation::Put(key, value) | Operation::Create(key, value) => {
-                self.0.insert(key.clone(), (value.clone(), modified_at));
+            Operation::Put(_, value) | Operation::Create(_, value)
+                if now < self.limited_until
+                    && self.measure_bytes() + value.len() > self.capacity_bytes =>
+            {
+                return Err(create_error(NO_SPACE_STATUS));
             }
-            Operation::Delete(keys) => keys.iter().for_each(|key| drop(self.0.remove(key))),
+            Operation::Put(key, value) | Operation::Create(key, value) => {
+                self.by_key.insert(key.clone(), (value.clone(), modified_at));
+            }
+            Operation::Delete(keys) => keys.iter().for_each(|key| drop(self.by_key.remove(key))),
             Operation::List(directory) => reply.entries = self.list_directory(directory),
             Operation::Sleep(_) => {}
         }
         Ok(reply)
     }
 
+    /// A negative `free_bytes` is an exceeded quota.
+    pub(crate) fn limit_capacity(&mut self, free_bytes: i32, until: Time) {
+        self.capacity_bytes = self.measure_bytes().saturating_add_signed(free_bytes as isize);
+        self.limited_until = until;
+    }
+
+    fn measure_bytes(&self) -> usize {
+        self.by_key.values().map(|(value, _)| value.len()).sum()
+    }
+
     pub(crate) fn get_object(&self, key: &str) -> Option<&Bytes> {
-        self.0.get(key).map(|(value, _)| value)
+        self.by_key.get(key).map(|(value, _)| value)
     }
 
     pub(crate) fn list_directory(&self, directory: &str) -> Vec<ListEntry> {
         // `0` follows `/` in ASCII.
-        let objects = self.0.range(format!("{directory}/")..format!("{directory}0"));
+        let objects = self.by_key.range(format!("{directory}/")..format!("{directory}0"));
         objects
             .map(|(key, (value, modified_at))| ListEntry {
                 key: key.clone(),
@@ -87,6 +112,7 @@ pub(crate) fn create_error(cause: &str) -> Error {
 pub(crate) struct StoreClient {
     pub(crate) requests: Mutex<Vec<(Operation, ReplySender)>>,
     pub(crate) uptime: Mutex<Duration>,
+    full_until: Mutex<Duration>,
 }
 
 impl StoreClient {
@@ -94,6 +120,10 @@ impl StoreClient {
         let (sender, receiver) = oneshot::channel();
         self.requests.lock().push((operation, sender));
         match receiver.await {
+            Ok(Err(error)) if self.is_out_of_space_error(&error) => {
+                *self.full_until.lock() = self.get_uptime() + FULL_STORE_PERIOD;
+                Err(error)
+            }
             Ok(result) => result,
             // The world drops the sender of a request that is never answered.
             Err(oneshot::Canceled) => std::future::pending().await,
@@ -127,8 +157,28 @@ impl RecordStore for StoreClient {
         Ok(self.send_request(Operation::List(directory.to_owned())).await?.entries)
     }
 
+    async fn list_page(&self, directory: &str, start_after: &str) -> Result<Vec<ListEntry>> {
+        let entries = self.list(directory).await?.into_iter();
+        Ok(entries.filter(|entry| *entry.key > *start_after).take(PAGE_SIZE).collect())
+    }
+
+    async fn list_directories(&self, directory: &str) -> Result<Vec<String>> {
+        let entries = self.list(directory).await?;
+        let mut names: Vec<_> = entries.iter().filter_map(|it| it.key.split('/').nth(1)).collect();
+        names.dedup();
+        Ok(names.into_iter().map(String::from).collect())
+    }
+
     async fn find_any_key(&self) -> Result<Option<String>> {
         unreachable!("simulated nodes need no cluster ID")
+    }
+
+    fn is_full(&self) -> bool {
+        self.get_uptime() < *self.full_until.lock()
+    }
+
+    fn is_out_of_space_error(&self, error: &Error) -> bool {
+        error.message == NO_SPACE_STATUS
     }
 
     fn get_url(&self, key: &str) -> String {

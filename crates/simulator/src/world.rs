@@ -12,7 +12,7 @@ use shoal_scheduler::{Action, Event, Message, Peer};
 use crate::checker::{Checker, Statistics};
 use crate::clients::{ClientStep, Query};
 use crate::faults::Outages;
-use crate::node::{Node, Step};
+use crate::node::{LedgerClients, Node, Step};
 use crate::scenario::{FAULTS_END, FaultKind, Scenario, draw_duration, draw_log_millis};
 use crate::store::{Objects, Operation, Reply, ReplySender, create_error};
 use crate::timeline::{Time, Timeline};
@@ -50,7 +50,8 @@ pub(crate) struct World {
     pub(crate) queries: Vec<Query>,
     pub(crate) checker: Checker,
     /// The file that stands for the rows of an output, wherever that is held.
-    pub(crate) uploaded_files: BTreeMap<shoal_core::AttemptId, shoal_ledger::ResultFile>,
+    pub(crate) uploaded_files: BTreeMap<shoal_core::AttemptId, (NodeId, shoal_ledger::ResultFile)>,
+    ledgers: LedgerClients,
     /// Before this time, no node has memory for the graph of a takeover.
     pub(crate) takeovers_deferred_until: Time,
     /// The time at which the last message on each link arrives, which keeps links in order.
@@ -89,6 +90,7 @@ impl World {
             outages: Outages::default(),
             queries,
             checker: Checker::default(),
+            ledgers: LedgerClients::default(),
             uploaded_files: BTreeMap::new(),
             takeovers_deferred_until: Time::ZERO,
             link_arrivals: BTreeMap::new(),
@@ -189,7 +191,7 @@ impl World {
         let Some(node_id) = self.choose_serving_node() else { return Ok(()) };
         self.nodes[&node_id].spawn_task(|ledger| async move {
             // A failure only postpones the collection.
-            let _ = ledger.collect_garbage(MIN_RETENTION).await;
+            let _ = ledger.collect_garbage(MIN_RETENTION, &()).await;
             Step::CollectedGarbage
         });
         self.run_tasks(node_id)
@@ -217,15 +219,7 @@ impl World {
             Step::Event(event) => self.handle_event(node_id, event)?,
             Step::Registered(Ok(())) => {
                 node.is_serving = true;
-                node.spawn_task(|ledger| async move {
-                    ledger
-                        .delete_unused_files(
-                            |_, _| unreachable!("the store is never full"),
-                            |_, _| std::future::ready(false),
-                        )
-                        .await;
-                    Step::CollectedGarbage
-                });
+                node.start_file_deletion(&self.ledgers);
                 self.handle_event(node_id, Event::Timeout)?;
                 self.exchange_gossip(node_id)?;
             }

@@ -67,7 +67,7 @@ impl Client {
 
 /// Returns whether `bucket` has the suffix that AWS reserves for S3 Express One Zone. Such a bucket
 /// has an endpoint of its own, and no `start-after` in listings.
-pub(crate) fn is_directory_bucket(bucket: &str) -> bool {
+pub fn is_directory_bucket(bucket: &str) -> bool {
     bucket.ends_with("--x-s3")
 }
 

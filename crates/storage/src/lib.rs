@@ -38,6 +38,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use crate::client::is_directory_bucket;
 use crate::client::{Client, SharedConnector};
 pub use crate::credentials::create_aws_provider;
 pub use crate::error::{

@@ -54,7 +54,6 @@ def test_node_that_starts_on_a_full_store_serves_results_and_joins_later(nodes, 
     has_space.set()
     assert fetch_result(peer, save_result(node)) == [[1]]
     nodes.wait_for_members()
-    assert (store.root / "ledger/retentions/3600").exists()
 
 
 def wait_for_outcome(node: dict, query_id: str) -> dict:
@@ -120,7 +119,7 @@ def test_query_that_fills_the_store_can_be_cancelled_after_a_crash(nodes, store,
         return forward_request(store, request, body)
 
     node = start_proxied_node(nodes, store, enforce_quota)
-    wait_until(lambda: any(store.root.glob("ledger/system/query_log/_nodes/*")))
+    wait_until(lambda: (store.root / "ledger/shoal-reserved-space").exists())
     query_id = submit_query(node, MD5_SQL)
     wait_until(lambda: quotas)
     os.kill(node["pid"], signal.SIGKILL)
@@ -132,3 +131,32 @@ def test_query_that_fills_the_store_can_be_cancelled_after_a_crash(nodes, store,
     assert wait_for_outcome(node, query_id)["state"] == "cancelled"
     wait_until(lambda: not list_result_files(store))
     assert fetch_result(node, save_result(node)) == [[1]]
+
+
+def test_storage_limit_leaves_room_for_every_outcome_across_a_crash(nodes, store):
+    refused_paths, may_commit = [], threading.Event()
+
+    def enforce_quota(request, body):
+        if request.command == "PUT" and measure_ledger_bytes(store) + len(body) > 9 << 20:
+            refused_paths.append(request.path)
+            return NO_SPACE_REPLY
+        if request.command == "PUT" and ".manifest" in request.path and not may_commit.is_set():
+            return 503, {}, b""
+        return forward_request(store, request, body)
+
+    limit = "--result-storage-limit=8MiB"
+    large_sql = "SELECT md5(n::text) FROM generate_series(1, 100000000) t(n)"
+    node = start_proxied_node(nodes, store, enforce_quota, limit)
+    crashed_id = submit_query(node, large_sql)
+    wait_until(lambda: len(list_result_files(store)) > 4)
+    os.kill(node["pid"], signal.SIGKILL)
+    stop_nodes(nodes)
+    may_commit.set()
+    node, _ = [start_proxied_node(nodes, store, enforce_quota, limit) for _ in range(2)]
+
+    assert requests.delete(f"http://{node['http']}/v1/queries/{crashed_id}").ok
+    wait_until(lambda: not list_result_files(store))
+    assert wait_for_outcome(node, submit_query(node, large_sql))["error"]["code"] == "54000"
+    wait_until(lambda: not list_result_files(store))
+    assert len(fetch_result(node, save_result(node, MD5_SQL))) == 60000
+    assert refused_paths == []

@@ -9,6 +9,7 @@ import pytest
 import requests
 from pyarrow import parquet
 
+from support.local_nodes import LocalNodes, submit_query
 from support.nodes import TIMEOUT_SECONDS, wait_until
 
 FILE_COUNT = 12
@@ -38,7 +39,7 @@ def test_each_row_is_returned_once_after_the_driver_dies(start_cluster, tmp_path
         node_arguments=[f"--test-switch={switches}"],
     ) as cluster:
         status = requests.post(f"{cluster.get_http_url()}/v1/queries", json={"sql": QUERY + order})
-        wait_until(lambda: any(ledger.glob("results/*/*.arrows")))
+        wait_until(lambda: any(ledger.glob("files/*/*.arrows.zst")))
         os.kill(cluster.nodes[0]["pid"], signal.SIGKILL)
         response = requests.get(
             f"{cluster.get_http_url(1)}/v1/queries/{status.json()['query_id']}/result",
@@ -51,3 +52,18 @@ def test_each_row_is_returned_once_after_the_driver_dies(start_cluster, tmp_path
     [manifest] = ledger.glob("results/*/*.manifest")
     files = json.loads(manifest.read_text())["record"]["outcome"]["succeeded"]["files"]
     assert sum(file["row_count"] for file in files) == len(ids)
+
+
+def test_result_is_compressed_in_the_ledger_and_as_the_client_accepts(binary_directory, tmp_path):
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        node = nodes.start_node()
+        query_id = submit_query(node, "SELECT rpad(n::text, 1000) FROM generate_series(1, 5000) n")
+        url = f"http://{node['http']}/v1/queries/{query_id}/result"
+        expected_body = requests.get(url, headers={"Accept-Encoding": "identity"}).content
+        for codec in ["gzip", "zstd"]:
+            response = requests.get(url, headers={"Accept-Encoding": codec}, stream=True)
+            assert response.headers["Content-Encoding"] == codec
+            body = pa.BufferReader(response.raw.read())
+            assert pa.CompressedInputStream(body, codec).read() == expected_body
+        stored_bytes = sum(path.stat().st_size for path in tmp_path.glob("ledger/files/*/*.zst"))
+        assert 0 < stored_bytes < len(expected_body) / 10

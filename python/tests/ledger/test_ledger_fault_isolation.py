@@ -30,13 +30,7 @@ int linkat(int old_directory, const char *old, int new_directory, const char *ne
         ("throttle", 1),
         ("throttle", 200),
         ("stall", 1),
-        pytest.param(
-            "stall",
-            200,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="PROM-83: stalled reads hold all permits"
-            ),
-        ),
+        ("stall", 200),
     ],
 )
 def test_unreadable_manifests_delay_no_other_result(

@@ -57,12 +57,12 @@ def write_fixture(path: Path) -> None:
             submit_query(cluster, "running")
             assert wait_until(lambda: any(Path(ledger).rglob("*.checkpoint")), TIMEOUT_SECONDS)
             os.kill(cluster.nodes[0]["pid"], signal.SIGKILL)
-        assert any(Path(ledger).rglob("*.arrows"))
+        assert any(Path(ledger).rglob("*.arrows.zst"))
         with tarfile.open(path, "w:xz") as archive:
             archive.add(ledger, ".")
 
 
-@pytest.fixture(scope="module", params=["ledger-1.tar.xz", "ledger-2.tar.xz"])
+@pytest.fixture(scope="module", params=["ledger-1.tar.xz", "ledger-2.tar.xz", "ledger-3.tar.xz"])
 def cluster(request, tmp_path_factory):
     catalog, ledger = tmp_path_factory.mktemp("catalog"), tmp_path_factory.mktemp("ledger")
     with tarfile.open(Path(__file__).parent / "fixtures" / request.param) as archive:

@@ -57,7 +57,7 @@ def stop_nodes_after_cleanup(nodes: LocalNodes) -> None:
 
 
 def list_objects(nodes: LocalNodes, query_id: str) -> list[Path]:
-    return list(nodes.directory.glob(f"ledger/results/*/{query_id}.*"))
+    return list(nodes.directory.glob(f"ledger/*/*/{query_id}.*"))
 
 
 def find_manifest(nodes: LocalNodes, query_id: str) -> Path:
@@ -80,9 +80,22 @@ def age_records(paths, seconds: int) -> None:
         os.utime(path, (modified_at, modified_at))
 
 
+def age_query(nodes: LocalNodes, query_id: str, seconds: int) -> str:
+    """Move a query without files into the past, and return the ID that it then has."""
+    minutes, manifest = seconds // 60, find_manifest(nodes, query_id)
+    aged_id = f"{int(query_id, 16) - (minutes << 70):032x}"
+    expiry, retention = manifest.parent.name.split("-")
+    path = manifest.parents[1] / f"{int(expiry) - minutes:09}-{retention}/{aged_id}.manifest"
+    path.parent.mkdir(exist_ok=True)
+    path.write_bytes(manifest.read_bytes().replace(query_id.encode(), aged_id.encode()))
+    manifest.unlink()
+    age_records([path], seconds)
+    return aged_id
+
+
 def wait_for_collection(nodes: LocalNodes, *arguments: str, **options) -> dict:
-    """Start a node, and wait until some node has collected the last directory of results."""
-    garbage = nodes.directory / f"ledger/results/f/{'f' * 32}.manifest"
+    """Start a node, and wait until some node has collected the results."""
+    garbage = nodes.directory / "ledger/challenges/1"
     garbage.parent.mkdir(parents=True, exist_ok=True)
     garbage.touch()
     os.utime(garbage, (0, 0))
@@ -141,7 +154,7 @@ def test_each_result_is_kept_for_the_retention_of_its_accept(nodes):
     long_id = save_result(nodes.start_node())
     short_id = save_result(nodes.start_node(SHORT_RETENTION))
     stop_nodes_after_cleanup(nodes)
-    age_records(list_objects(nodes, long_id) + list_objects(nodes, short_id), HOUR_SECONDS)
+    long_id, short_id = (age_query(nodes, it, HOUR_SECONDS) for it in (long_id, short_id))
 
     node = wait_for_collection(nodes, SHORT_RETENTION)
     assert fetch_result(node, long_id) == [[1]]
@@ -164,11 +177,11 @@ def test_result_of_format_1_is_kept_after_a_raise_of_the_retention(nodes, upgrad
     watermark.parent.mkdir()
     watermark.touch()
     os.utime(watermark, (collected_at, collected_at))
-    for path in nodes.directory.glob("ledger/retentions/*"):
-        if upgrade_age_seconds is None:
-            path.unlink()
-        else:
-            os.utime(path, (time.time() - upgrade_age_seconds,) * 2)
+    if upgrade_age_seconds is not None:
+        path = nodes.directory / f"ledger/retentions/{30 * DAY_SECONDS}"
+        path.parent.mkdir()
+        path.touch()
+        os.utime(path, (time.time() - upgrade_age_seconds,) * 2)
 
     assert fetch_result(wait_for_collection(nodes, SHORT_RETENTION), query_id) == [[1]]
 
@@ -187,9 +200,9 @@ def test_restore_with_old_modification_times_loses_no_result(nodes):
 def test_new_node_deletes_expired_results_and_interrupted_writes(nodes):
     query_id = save_result(nodes.start_node())
     stop_nodes_after_cleanup(nodes)
+    query_id = age_query(nodes, query_id, 2 * DAY_SECONDS)
     manifest = find_manifest(nodes, query_id)
-    shutil.copy(manifest, f"{manifest}#1")
-    age_records(list_objects(nodes, query_id), 2 * DAY_SECONDS)
+    shutil.copy2(manifest, f"{manifest}#1")
 
     nodes.start_node()
     wait_until(lambda: not list_objects(nodes, query_id))
@@ -200,13 +213,14 @@ def test_late_manifest_gives_no_second_outcome_at_a_node_with_a_slow_clock(nodes
     query_id = save_result(node)
     wait_until(lambda: not any(nodes.directory.glob(f"ledger/active/{query_id}")))
     stop_nodes(nodes)
+    query_id = age_query(nodes, query_id, 180)
     manifest = find_manifest(nodes, query_id)
-    age_records([manifest], 120)
     record = manifest.read_bytes()
     node = nodes.start_node(SHORT_RETENTION)
-    wait_until(lambda: not manifest.exists())
+    wait_until(lambda: not manifest.parent.exists())
 
     # A paused driver commits. By the reader's wall clock, the accept is still in the future.
+    manifest.parent.mkdir(exist_ok=True)
     wall_micros = b"%d" % ((time.time() + 480) * 10**6)
     manifest.write_bytes(re.sub(rb'(?<="accepted_at_micros":)\d+', wall_micros, record, count=1))
 
@@ -281,7 +295,7 @@ def test_node_that_starts_on_a_full_store_frees_it(binary_directory, store):
     with LocalNodes(binary_directory, store.root, "s3:/") as nodes:
         query_id = save_result(nodes.start_node(environment=store.get_environment()))
         stop_nodes_after_cleanup(nodes)
-        age_records(list_objects(nodes, query_id), 2 * DAY_SECONDS)
+        query_id = age_query(nodes, query_id, 2 * DAY_SECONDS)
 
         def refuse_writes(request, body):
             is_full = request.command == "PUT" and list_objects(nodes, query_id)
@@ -362,51 +376,32 @@ def test_query_keeps_its_log_retention_through_a_takeover(nodes):
     assert list_logged_ids(nodes, retention_days=90) == {query_id}
 
 
-def test_expired_key_starts_a_new_query_beside_a_node_of_format_1(nodes):
-    node = nodes.start_node(SHORT_RETENTION)
-    (nodes.directory / f"ledger/members/{'0' * len(node['id'])}_127.0.0.1_1").touch()
-    old_id = save_result(node, idempotency_key="key")
-    (binding,) = nodes.directory.glob("ledger/bindings/*/*")
-    assert binding.parent.name == old_id
-    # Collection deletes the binding long before it deletes a manifest whose ID has no retention.
-    binding.unlink()
-    age_records(list_objects(nodes, old_id), HOUR_SECONDS)
-    wait_until(lambda: not call_api(node, f"/v1/queries/{old_id}").ok)
-
-    new_id = save_result(node, idempotency_key="key")
-    assert new_id != old_id
-    assert submit_query(node, "SELECT 1", idempotency_key="key") == new_id
-
-
-def test_unreadable_manifest_does_not_stop_a_collection(binary_directory, store):
+def test_collection_reads_no_manifest_and_repeats_only_a_failed_page(binary_directory, store):
     with LocalNodes(binary_directory, store.root, "s3:/") as nodes:
-        node = nodes.start_node(environment=store.get_environment())
-        unreadable_id, other_id = sorted(save_result(node, f"SELECT {n}") for n in (1, 2))
+        node = nodes.start_node("--query-log-days=0", environment=store.get_environment())
+        query_id = save_result(node)
         stop_nodes_after_cleanup(nodes)
-        age_records(nodes.directory.glob("ledger/results/*/*.manifest"), 2 * DAY_SECONDS)
+        manifest = find_manifest(nodes, age_query(nodes, query_id, 2 * DAY_SECONDS))
+        for index in range(2500):
+            shutil.copy2(manifest, manifest.with_name(f"{index:08x}{manifest.name[8:]}"))
+        paths = []
 
-        def refuse_read(request, body):
-            if request.command == "GET" and unreadable_id in request.path:
-                return 403, {}, b"<Error><Code>AccessDenied</Code></Error>"
+        def fail_second_page(request, body):
+            if request.command == "GET" and manifest.parent.name in request.path:
+                paths.append(request.path)
+                if len(paths) == 2:
+                    return 503, {}, b"<Error><Code>SlowDown</Code></Error>"
+            if "_cursor" in request.path:
+                # This keeps the query log from listing the period too.
+                return 403, {}, b""
             return forward_request(store, request, body)
 
-        start_proxied_node(nodes, store, refuse_read)
-        wait_until(lambda: not list_objects(nodes, other_id))
-        assert list_objects(nodes, unreadable_id)
+        start_proxied_node(nodes, store, fail_second_page)
+        wait_until(lambda: not any(manifest.parent.glob("*")))
+        assert ["list-type" in path for path in paths] == [True] * 4
 
 
-@pytest.mark.parametrize(
-    "step",
-    [
-        timedelta(seconds=30),
-        pytest.param(
-            timedelta(hours=13),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="LOSS-4: over half of the retention"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("step", [timedelta(seconds=30), timedelta(hours=13), timedelta(days=3)])
 def test_key_keeps_its_first_id_after_a_step_of_the_stores_clock(binary_directory, store, step):
     def shift_accept_time(request, body):
         status, headers, body = forward_request(store, request, body)
@@ -421,6 +416,8 @@ def test_key_keeps_its_first_id_after_a_step_of_the_stores_clock(binary_director
         # A concurrent submission of the key confirms the ID in its first binding.
         (binding,) = store.root.glob("ledger/bindings/*/0")
         assert query_id in binding.read_text()
+        assert submit_query(node, "SELECT 1", idempotency_key="key") == query_id
+        assert len(list(store.root.glob("ledger/results/*/*.manifest"))) == 1
 
 
 def test_stalled_submission_yields_to_the_keys_later_query(binary_directory, store):
@@ -446,7 +443,7 @@ def test_stalled_submission_yields_to_the_keys_later_query(binary_directory, sto
 
 
 def list_result_files(store) -> list[Path]:
-    return list(store.root.glob("ledger/results/*/*.arrows"))
+    return list(store.root.glob("ledger/files/*/*.arrows.zst"))
 
 
 @pytest.mark.parametrize(
@@ -484,9 +481,9 @@ def test_query_that_fills_the_store_can_be_cancelled(binary_directory, store, ro
 
     def refuse_writes(request, body):
         """The smaller result fits, but its manifest does not."""
-        max_file_count = 4 if request.path.endswith(".arrows") else 1
+        max_file_count = 4 if request.path.endswith(".arrows.zst") else 1
         if request.command == "PUT" and len(list_result_files(store)) >= max_file_count:
-            if "/results/" in request.path:
+            if re.search("/(files|results)/", request.path):
                 has_refused.set()
             return 507, {}, b"<Error><Code>XMinioStorageFull</Code></Error>"
         return forward_request(store, request, body)

@@ -61,7 +61,7 @@ def test_collection_spares_objects_of_other_writers(create_command, tmp_path):
         paths = [write_old_file(tmp_path / "ledger" / name / "0.parquet") for name in directories]
         # The second deletion shows that the first collection has ended.
         for _ in range(2):
-            garbage = write_old_file(tmp_path / f"ledger/results/0/{0:032x}.manifest")
+            garbage = write_old_file(tmp_path / f"ledger/active/{0:032x}")
             wait_until(lambda garbage=garbage: not garbage.exists())
     assert [path for path in paths if not path.exists()] == []
 

@@ -4,7 +4,6 @@ import os
 import re
 import signal
 import threading
-import time
 
 import psycopg
 import pyarrow.parquet as pq
@@ -13,16 +12,15 @@ import pytest
 from faults.test_hand_offs import has_exited
 from ledger.test_ledger_retention import (
     SHORT_RETENTION,
-    age_records,
+    age_query,
     drain_node,
     fetch_result,
     list_objects,
     save_result,
     start_proxied_node,
     stop_nodes,
-    wait_for_collection,
 )
-from support.http_mocks import forward_request, run_http_server
+from support.http_mocks import forward_request
 from support.local_nodes import LocalNodes, call_api, run_query, submit_query
 from support.nodes import LOG_NAME, get_metric, wait_until
 
@@ -35,54 +33,37 @@ def cluster(request, binary_directory, start_stand_in):
         yield nodes, store.get_environment()
 
 
+def crash_nodes(nodes: LocalNodes) -> None:
+    for node in nodes.nodes:
+        os.kill(node["pid"], signal.SIGKILL)
+    stop_nodes(nodes)
+    # `age_query` changes the IDs, so these would be further queries.
+    for accept_record in nodes.directory.glob("ledger/active/*"):
+        accept_record.unlink()
+
+
+def read_log_rows(nodes: LocalNodes) -> list[dict]:
+    paths = nodes.directory.glob("ledger/system/query_log/log_date=*/*.parquet")
+    return [row for path in paths for row in pq.ParquetFile(path).read().to_pylist()]
+
+
 def test_query_log_survives_a_crash_of_all_nodes(cluster):
     nodes, environment = cluster
-    log_directory = nodes.directory / "ledger/system/query_log"
     node, _ = (nodes.start_node(environment=environment) for _ in range(2))
     nodes.wait_for_members()
-    wait_until(lambda: get_metric(node, "shoal_history_replications_total") >= 2)
-    expected_ids = [save_result(node)]
     with pytest.raises(psycopg.errors.SyntaxError):
         run_query(node, "SELEC 1")
-    spool = log_directory / "_spool" / f"{node['id']}-7d"
-    wait_until(lambda: spool.exists() and pq.read_table(spool).num_rows == 2)
-    expected_ids += [save_result(node) for _ in range(3)]
-    os.kill(node["pid"], signal.SIGKILL)
-    stop_nodes(nodes)
+    wait_until(lambda: any(nodes.directory.glob("ledger/system/query_log/*/*[dt]")))
+    query_ids = [save_result(node) for _ in range(4)]
+    crash_nodes(nodes)
+    expected_ids = [age_query(nodes, query_id, 120) for query_id in query_ids]
 
-    markers = list(log_directory.glob("_nodes/*"))
-    for path in [spool, *nodes.directory.glob("ledger/members/*")]:
-        os.utime(path, (time.time() - 80,) * 2)
     node = nodes.start_node("--query-log-days=0", environment=environment)
-    wait_until(lambda: not any(path.exists() for path in [spool, *markers]))
+    wait_until(lambda: len(read_log_rows(nodes)) >= 5)
 
     rows = run_query(node, "SELECT query_id, state, error_code FROM system.query_log")
     assert sorted(it for it, state, _ in rows if state == "succeeded") == sorted(expected_ids)
     assert [code for _, state, code in rows if state != "succeeded"] == ["42601"]
-
-
-def test_expired_manifest_is_kept_until_its_row_is_recovered(binary_directory, tmp_path):
-    with LocalNodes(binary_directory, tmp_path) as nodes:
-        node = nodes.start_node(SHORT_RETENTION)
-        marker = tmp_path / f"ledger/system/query_log/_nodes/{node['id']}-7d"
-        wait_until(marker.exists)
-        query_id = save_result(node)
-        os.kill(node["pid"], signal.SIGKILL)
-        stop_nodes(nodes)
-        for spool in tmp_path.glob("ledger/system/query_log/_spool/*"):
-            spool.unlink()
-        accept_records = tmp_path.glob(f"ledger/active/**/{query_id}*")
-        age_records([*list_objects(nodes, query_id), *accept_records, marker], 100)
-
-        # The crashed node's registration is still recent, which defers the recovery.
-        assert fetch_result(wait_for_collection(nodes, SHORT_RETENTION), query_id) == "42704"
-        stop_nodes(nodes)
-        for path in tmp_path.glob("ledger/members/*"):
-            os.utime(path, (time.time() - 100,) * 2)
-        node = nodes.start_node(SHORT_RETENTION, "--query-log-days=0")
-        wait_until(lambda: not marker.exists() and not list_objects(nodes, query_id))
-
-        assert run_query(node, "SELECT query_id FROM system.query_log") == [(query_id,)]
 
 
 def test_query_log_has_a_row_once_after_a_write_whose_reply_was_an_error(
@@ -102,34 +83,38 @@ def test_query_log_has_a_row_once_after_a_write_whose_reply_was_an_error(
         node = start_proxied_node(nodes, store, fail_first_reply)
         query_id = submit_query(node, "SELECT 1")
         assert call_api(node, f"/v1/queries/{query_id}/result").ok
-        wait_until(lambda: list(store.root.glob("ledger/system/query_log/_spool/*")))
         os.kill(node["pid"], signal.SIGTERM)
         wait_until(lambda: has_exited(node))
 
         assert written_paths, "the drain did not write the log"
-        # The next node moves the spool into the log.
-        paths = store.root.glob("ledger/system/query_log/*/*")
-        assert sum(pq.read_metadata(path).num_rows for path in paths) == 1
+        nodes.start_node(environment=store.get_environment())
+        wait_until(lambda: not any(store.root.glob("ledger/system/query_log/_pending/*")))
+        assert [row["query_id"] for row in read_log_rows(nodes)] == [query_id]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-5: it has no manifest")
-def test_rejected_statement_outlasts_an_immediate_crash(binary_directory, start_stand_in):
-    is_crashed = threading.Event()
-
-    def hold_writes(request, body):
-        """No write of the log arrives between the error and the crash, unless the error waits."""
-        if request.command == "PUT" and "query_log" in request.path and is_crashed.wait(5):
+@pytest.mark.parametrize("has_peer", [False, True])
+def test_rejected_statement_outlasts_an_immediate_crash(binary_directory, start_stand_in, has_peer):
+    def refuse_log_beside_peer(request, body):
+        if has_peer and request.command == "PUT" and "query_log" in request.path:
             return 503, {}, b""
         return forward_request(store, request, body)
 
-    with start_stand_in() as store, LocalNodes(binary_directory, store.root, "s3:/") as nodes:
-        node = start_proxied_node(nodes, store, hold_writes)
-        assert call_api(node, "/v1/queries", sql="SELEC 1").status_code == 400
-        os.kill(node["pid"], signal.SIGKILL)
-        is_crashed.set()
+    def is_rejected_before_timeout() -> bool:
+        statements.append(f"SELEC {len(statements)}")
+        response = call_api(node, "/v1/queries", sql=statements[-1])
+        return response.status_code == 400 and response.elapsed.total_seconds() < 0.1
 
-        paths = store.root.glob("ledger/system/query_log/*/*")
-        assert any(path.stat().st_size for path in paths)
+    with start_stand_in() as store, LocalNodes(binary_directory, store.root, "s3:/") as nodes:
+        node, statements = start_proxied_node(nodes, store, refuse_log_beside_peer), []
+        peer = has_peer and nodes.start_node(environment=store.get_environment())
+        nodes.wait_for_members()
+        wait_until(is_rejected_before_timeout)
+        os.kill(node["pid"], signal.SIGKILL)
+
+        if peer:
+            drain_node(peer)
+        nodes.start_node(environment=store.get_environment())
+        wait_until(lambda: [it["query"] for it in read_log_rows(nodes)].count(statements[-1]) == 1)
 
 
 def test_query_is_recorded_although_its_commit_got_no_confirmation(
@@ -199,41 +184,33 @@ def test_query_is_logged_although_its_node_drains_before_the_commit_is_confirmed
         wait_until(has_committed.is_set)
         os.kill(node["pid"], signal.SIGTERM)
         wait_until(lambda: has_exited(node))
-        stop_nodes(nodes)
+        crash_nodes(nodes)
+        query_id = age_query(nodes, query_id, 120)
 
         node = nodes.start_node("--query-log-days=0", environment=store.get_environment())
-        wait_until(lambda: not list(store.root.glob("ledger/system/query_log/_nodes/*")))
+        wait_until(lambda: read_log_rows(nodes))
 
         rows = run_query(node, "SELECT query_id, state FROM system.query_log")
         assert rows == [(query_id, "succeeded")]
 
 
-def test_expired_manifest_is_kept_while_the_markers_cannot_be_listed(
-    binary_directory, start_stand_in
-):
-    def refuse_listings_and_spools(request, body):
-        is_listing = request.command == "GET" and "_nodes" in request.path
-        if is_listing or (request.command == "PUT" and "_spool" in request.path):
+def test_expired_manifest_is_kept_until_the_log_has_its_row(binary_directory, start_stand_in):
+    def refuse_log(request, body):
+        if "query_log" in request.path:
             return 403, {}, b"<Error><Code>AccessDenied</Code></Error>"
         return forward_request(store, request, body)
 
     with start_stand_in() as store, LocalNodes(binary_directory, store.root, "s3:/") as nodes:
-        url = nodes.enter_context(run_http_server(refuse_listings_and_spools))
-        environment = store.get_environment() | {"AWS_ENDPOINT_URL": url}
-        node = nodes.start_node(SHORT_RETENTION, environment=environment)
-        marker = store.root / f"ledger/system/query_log/_nodes/{node['id']}-7d"
-        wait_until(marker.exists)
-        query_id = save_result(node)
-        os.kill(node["pid"], signal.SIGKILL)
-        wait_until(lambda: has_exited(node))
-        others = [*store.root.glob("ledger/active/*"), *store.root.glob("ledger/members/*")]
-        age_records([*list_objects(nodes, query_id), *others, marker], 100)
+        query_id = save_result(start_proxied_node(nodes, store, refuse_log, SHORT_RETENTION))
+        crash_nodes(nodes)
+        query_id = age_query(nodes, query_id, 3600)
 
-        arguments = [SHORT_RETENTION, "--query-log-days=0"]
-        wait_for_collection(nodes, *arguments, environment=environment)
+        node = start_proxied_node(nodes, store, refuse_log, "--query-log-days=0")
+        wait_until(lambda: "cannot collect" in (nodes.directory / LOG_NAME).read_text())
+        assert fetch_result(node, query_id) == "42704"
         stop_nodes(nodes)
-        node = nodes.start_node(*arguments, environment=store.get_environment())
-        wait_until(lambda: not marker.exists())
+        node = nodes.start_node("--query-log-days=0", environment=store.get_environment())
+        wait_until(lambda: not list_objects(nodes, query_id))
 
         assert run_query(node, "SELECT query_id FROM system.query_log") == [(query_id,)]
 

@@ -4,11 +4,20 @@ import os
 import re
 import signal
 import threading
+from pathlib import Path
 
 import pytest
 import requests
 
-from ledger.test_ledger_retention import age_records, start_proxied_node, stop_nodes
+from ledger.test_ledger_retention import (
+    age_records,
+    drain_node,
+    fetch_result,
+    save_result,
+    start_proxied_node,
+    stop_nodes,
+    wait_for_collection,
+)
 from support.http_mocks import forward_request
 from support.local_nodes import PASSWORD, LocalNodes, call_api, is_ready, run_query, submit_query
 from support.nodes import get_metric, wait_until
@@ -80,3 +89,33 @@ def test_refusal_after_an_unanswered_forward_is_not_a_busy_error(binary_director
 
         error = call_api(draining, "/v1/queries", sql="SELECT id FROM sales.orders").json()["error"]
         assert (error["code"], "may have accepted" in error["message"]) == ("58030", True)
+
+
+@pytest.mark.skipif("SHOAL_OLD_BIN_DIR" not in os.environ, reason="it needs a build of 7cca302")
+def test_upgrade_from_format_2_keeps_each_result_key_and_log_row(nodes):
+    large_sql = "SELECT md5(n::text) FROM generate_series(1, 60000) t(n) ORDER BY n"
+    with LocalNodes(Path(os.environ["SHOAL_OLD_BIN_DIR"]), nodes.directory) as old_nodes:
+        old = old_nodes.start_node()
+        saved_id = save_result(old, large_sql, idempotency_key="old")
+        running_id = submit_query(old, ENDLESS_QUERY)
+        new = nodes.start_node()
+        new_id = save_result(new, large_sql, idempotency_key="new")
+        new_running_id = submit_query(new, ENDLESS_QUERY)
+        late_id = save_result(old, large_sql)
+        expected_rows = fetch_result(old, saved_id)
+
+        assert not call_api(old, "/v1/queries", sql=large_sql, idempotency_key="new").ok
+        assert requests.delete(f"http://{new['http']}/v1/queries/{running_id}").ok
+        assert fetch_result(old, running_id) == "57014"
+        drain_node(old)
+        # An old node's collection and sweeps spare the objects of the new one.
+        drain_node(wait_for_collection(old_nodes, "--result-retention=1m"))
+
+    assert submit_query(new, large_sql, idempotency_key="old") == saved_id
+    assert all(fetch_result(new, it) == expected_rows for it in [saved_id, late_id, new_id])
+    status = requests.delete(f"http://{new['http']}/v1/queries/{new_running_id}").json()
+    assert status["state"] == "cancelled"
+    drain_node(new)
+    sql = "SELECT query_id FROM system.query_log WHERE state <> 'rejected' ORDER BY 1"
+    expected_ids = sorted([saved_id, running_id, new_id, new_running_id, late_id])
+    assert [it for (it,) in run_query(nodes.start_node(), sql)] == expected_ids

@@ -138,4 +138,4 @@ def test_limits_of_class_and_user_end_a_query_and_its_files_are_deleted(start_cl
             ):
                 connection.execute(sql)
         assert get_metric(cluster.nodes[0], r'shoal_ledger_writes_total\{\w+="result"\}')
-        wait_until(lambda: not list(ledger.rglob("*.arrows")))
+        wait_until(lambda: not list(ledger.rglob("*.arrows.zst")))

@@ -93,7 +93,7 @@ async fn encode_part(part: ResultPart<BatchGroup>, schema: SchemaRef) -> Result<
     match part {
         ResultPart::File(file) => Ok(ResultPart::File(file)),
         ResultPart::Rows(mut group) => {
-            let is_slow = group.get_size_bytes() >= MIN_CHUNK_BYTES;
+            let is_slow = group.get_size_bytes() >= MIN_CHUNK_BYTES / 2;
             let encode = move || encode_chunk(Vec::from_iter(group.take_concatenated()?), &schema);
             run_blocking_if(is_slow, encode).await.map(ResultPart::Rows)
         }
@@ -110,5 +110,5 @@ pub(crate) fn encode_chunk(batches: Vec<RecordBatch>, schema: &SchemaRef) -> Res
     for batch in batches {
         writer.write(&cast_batch(batch, schema)?)?;
     }
-    Ok(ResultChunk { ipc: writer.into_inner()?.into(), row_count: row_count as u64 })
+    Ok(ResultChunk::new(writer.into_inner()?.into(), row_count as u64))
 }

@@ -75,7 +75,13 @@ impl ResultStore for ResultFiles {
             return Err(Error::new(ErrorKind::Unavailable, "the store is down"));
         }
         let (key, byte_count) = (chunks.len().to_string(), chunk.ipc.len() as u64);
-        let file = ResultFile { key, row_count: chunk.row_count, byte_count, checksum: "".into() };
+        let file = ResultFile {
+            key,
+            row_count: chunk.row_count,
+            byte_count,
+            decoded_bytes: None,
+            checksum: "".into(),
+        };
         chunks.push(chunk);
         Ok(file)
     }

@@ -16,7 +16,6 @@ pub(crate) async fn record_unconfirmed_commit(
     query_id: QueryId,
     profile: QueryProfile,
 ) {
-    let _guard = history.track_unconfirmed_commit();
     loop {
         tokio::time::sleep(LOOKUP_INTERVAL).await;
         match ledger.look_up(query_id).await {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
 use shoal_core::{QueryId, Result};
-use shoal_ledger::{Manifest, Outcome, QueryHeader, parse_retention_hint};
+use shoal_ledger::{Manifest, Outcome, QueryHeader};
 use shoal_scheduler::Progress;
 use tokio::sync::oneshot;
 
@@ -76,10 +76,7 @@ impl Waiters {
         let outcome = match progress {
             Ok(Progress::Accepted { .. }) => return,
             Ok(Progress::Finished(manifest)) => {
-                // An ID of format 1 may be the hash of a key, and so name a later query too.
-                if parse_retention_hint(query_id).is_some() {
-                    self.recent_manifests.insert(query_id, (Arc::clone(&manifest), Instant::now()));
-                }
+                self.recent_manifests.insert(query_id, (Arc::clone(&manifest), Instant::now()));
                 Ok(manifest)
             }
             Err(error) => Err(error),

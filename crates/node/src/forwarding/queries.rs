@@ -26,19 +26,19 @@ use rand::seq::IteratorRandom;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_cluster::Cluster;
-use shoal_core::{Error, ErrorKind, NodeId, QueryId, Result, WorkloadClass};
+use shoal_core::{Error, ErrorKind, NodeId, QueryGraph, QueryId, Result, WorkloadClass};
 use shoal_ledger::{Ledger, Manifest, QueryHeader, ResultFile, report_unknown_query};
-use shoal_scheduler::{Event, Progress};
+use shoal_scheduler::{Event, Progress, Submission};
 use shoal_server::{QueryRequest, Users};
 use shoal_sql::{Session, StartTimes, Statement, convert_error, parse};
 use shoal_storage::FailedRead;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::control::ControlHandle;
 use crate::peers::requests::{RequestKind, send_request};
 use crate::readiness::store_access::may_be_local_fault;
-use crate::submission::acceptance::convert_lookup;
+use crate::submission::acceptance::{Preparation, convert_lookup};
 use crate::submission::service::NodeService;
 
 /// After this time the node also plans the query itself. The accept record decides whose plan runs.
@@ -51,13 +51,17 @@ const RELAY_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBED_PEER_COUNT: usize = 5;
 /// Exceeds the peer's own timeout, so that a peer whose probe times out has a vote.
 const PROBE_TIMEOUT: Duration = shoal_storage::PROBE_TIMEOUT.saturating_add(Duration::from_secs(1));
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The most peers that are asked in turn to make a ledger request.
+const ASKED_PEER_COUNT: usize = 3;
 const FENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Clients ask for a result soon after they submit. A miss costs a ledger lookup.
 const REMEMBERED_QUERY_COUNT: usize = 4096;
 
 #[derive(Serialize, Deserialize)]
 enum Request {
-    Submit { query_id: QueryId, query_log_days: u32, request: EncodedRequest },
+    Submit { query_id: QueryId, request: EncodedRequest },
+    ConfirmAccept { header: Bytes, graph: Arc<QueryGraph> },
     FindQuery(QueryId),
     WaitForOutcome(QueryId),
     Cancel(QueryId),
@@ -289,15 +293,29 @@ impl Forwarder {
             },
             answer = self.ask_peers_while_unavailable(request) => return decode(answer),
         };
-        let Some(peer) = self.find_substitute().await else { return Err(error) };
         // The query may run for long, so this request has no timeout.
         tokio::select! {
-            answer = self.call_peer(peer, request) => match answer {
-                Err(peer_error) if peer_error.kind.is_transient() => Err(error),
-                answer => decode(answer?),
-            },
+            answer = self.ask_substitutes(request) => decode(answer.unwrap_or(Err(error))?),
             answer = self.ask_peers_while_unavailable(request) => decode(answer),
         }
+    }
+
+    /// Returns the first answer that is not a transient error. After a slow error, which suggests an
+    /// outage of the store, it asks no further peer.
+    async fn ask_substitutes<T: DeserializeOwned>(&self, request: &Request) -> Option<Result<T>> {
+        for peer in self.list_substitutes(ASKED_PEER_COUNT).await {
+            let started_at = Instant::now();
+            match self.call_peer(peer, request).await {
+                Err(error)
+                    if error.kind.is_transient() && started_at.elapsed() >= RELAY_TIMEOUT =>
+                {
+                    break;
+                }
+                Err(error) if error.kind.is_transient() => {}
+                answer => return Some(answer),
+            }
+        }
+        None
     }
 
     /// Completes with a peer's answer. It asks only while this node may be cut off from the store.
@@ -327,31 +345,32 @@ impl Forwarder {
 impl NodeService {
     /// Submits a query at a peer if this node is unavailable, and here if that peer fails or is late.
     pub(crate) async fn submit_or_forward(&self, request: QueryRequest) -> Result<Progress> {
-        let query_log_days = self.query_log_days;
-        let substitute = match self
-            .forwarder
-            .choose_substitute(request.session.get_workload_class())
-            .await
-        {
-            Some(substitute) => substitute,
-            None => tokio::select! {
-                preparation = self.prepare_submission(request.clone(), None, query_log_days) => {
-                    let error = match preparation {
-                        Ok(preparation) => match self.submit_prepared(preparation).await {
-                            Err(error) if !error.kind.is_transient() => error,
-                            // After a transient error the query may have been accepted.
-                            outcome => return outcome,
-                        },
-                        Err(error) => error,
-                    };
-                    self.find_substitute_after(&error).await.ok_or(error)?
-                }
-                substitute = self.forwarder.wait_for_store_fault() => substitute,
-            },
-        };
         let query_id = self.create_query_id();
-        let submission =
-            Request::Submit { query_id, query_log_days, request: EncodedRequest::new(&request)? };
+        let substitute =
+            match self.forwarder.choose_substitute(request.session.get_workload_class()).await {
+                Some(substitute) => substitute,
+                None => tokio::select! {
+                    preparation = self.prepare_submission(request.clone(), query_id, false) => {
+                        let started_at = Instant::now();
+                        let error = match preparation {
+                            Ok(Preparation::Planned(planned, None, reservation)) => {
+                                let submission = planned.submission.clone();
+                                let preparation = Preparation::Planned(planned, None, reservation);
+                                return self.submit_or_confirm(preparation, submission).await;
+                            }
+                            // An idempotency key leads a peer to the same query.
+                            Ok(preparation) => match self.submit_prepared(preparation).await {
+                                Err(error) if started_at.elapsed() < RELAY_TIMEOUT => error,
+                                outcome => return outcome,
+                            },
+                            Err(error) => error,
+                        };
+                        self.find_substitute_after(&error).await.ok_or(error)?
+                    }
+                    substitute = self.forwarder.wait_for_store_fault() => substitute,
+                },
+            };
+        let submission = Request::Submit { query_id, request: EncodedRequest::new(&request)? };
         let cancellation = request.cancellation.clone();
         let answer = self.forwarder.forward_query(substitute, submission);
         let answer = async {
@@ -368,7 +387,7 @@ impl NodeService {
             return outcome;
         }
         let local_error = tokio::select! {
-            outcome = self.submit_locally(request, Some(query_id), query_log_days) => match outcome {
+            outcome = self.submit_forwarded(request, query_id) => match outcome {
                 Ok(progress) => return Ok(progress),
                 Err(error) => error,
             },
@@ -399,6 +418,25 @@ impl NodeService {
         Err(Error::new(ErrorKind::Unavailable, message))
     }
 
+    /// A failed write may have been applied, and its query has begun to run. So a peer repeats the
+    /// same accept record, and neither plans the statement nor gives it another ID.
+    async fn submit_or_confirm(
+        &self,
+        preparation: Preparation,
+        submission: Submission,
+    ) -> Result<Progress> {
+        let error = match self.submit_prepared(preparation).await {
+            Err(error) if error.kind == ErrorKind::Unavailable => error,
+            outcome => return outcome,
+        };
+        let request =
+            Request::ConfirmAccept { header: submission.header.encode(), graph: submission.graph };
+        match timeout(CONFIRMATION_TIMEOUT, self.forwarder.ask_substitutes(&request)).await {
+            Ok(Some(Ok(progress))) => EncodedProgress::decode(progress),
+            _ => Err(error),
+        }
+    }
+
     /// Returns the peer that should repeat a submission which failed with `error`, if the store
     /// fails or refuses this node alone.
     async fn find_substitute_after(&self, error: &Error) -> Option<NodeId> {
@@ -413,11 +451,18 @@ impl NodeService {
     /// Answers a peer's [`Forwarder`]. A query is never forwarded twice.
     pub(crate) async fn serve_forwarded(&self, request: &[u8]) -> Result<Bytes> {
         Ok(match decode_value(request)? {
-            Request::Submit { query_id, query_log_days, request } => {
+            Request::Submit { query_id, request } => {
                 let mut request = self.forwarder.decode_request(request)?;
                 request.cancellation = self.forwarder.get_cancellation(query_id);
+                encode_value(&EncodedProgress::new(self.submit_forwarded(request, query_id).await?))
+            }
+            Request::ConfirmAccept { header, graph } => {
+                let header = QueryHeader::decode(&header)?;
+                self.ledger.accept_keyed(&header, &graph).await?;
+                // This node takes the query over, because its first driver has stopped.
+                self.control.send_event(Event::OutcomeRequested(header.query_id));
                 encode_value(&EncodedProgress::new(
-                    self.submit_locally(request, Some(query_id), query_log_days).await?,
+                    read_progress(&self.ledger, header.query_id).await?,
                 ))
             }
             Request::FindQuery(query_id) => {

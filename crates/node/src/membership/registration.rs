@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use shoal_cluster::{Cluster, Member};
 use shoal_core::{Error, NodeId, Result};
-use shoal_ledger::{CrashedDrivers, LOG_RECOVERY_PERIOD, Ledger, REGISTRATION_INTERVAL};
+use shoal_ledger::{Ledger, REGISTRATION_INTERVAL};
 use shoal_monitor::QueryLog;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -31,8 +31,8 @@ const JOIN_TIMEOUT: Duration = Duration::from_millis(500);
 const FIRST_COLLECTION_DELAY: Duration = Duration::from_millis(500);
 /// The cluster as a whole collects garbage this many times in a retention period.
 const COLLECTIONS_PER_RETENTION: u32 = 12;
-/// How long a collection waits for the recovery of the query log.
-const LOG_RECOVERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// It does so at least this often, so further nodes join a collection that falls behind.
+const MAX_COLLECTION_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Repeats [`join_cluster`] while the store answers reads but fails writes. The store may be full,
 /// with no other node left to collect its garbage.
@@ -47,7 +47,7 @@ pub(crate) async fn join_or_collect(
     let mut has_collected = false;
     loop {
         let error = tokio::select! {
-            result = join_cluster(ledger, cluster, seeds, retention) => match result {
+            result = join_cluster(ledger, cluster, seeds) => match result {
                 Err(error) if error.kind.is_transient() => error,
                 result => return result.map(|()| true),
             },
@@ -68,11 +68,16 @@ async fn collect_after_error(
     retention: Duration,
     write_error: Error,
 ) -> Result<()> {
+    let is_full = ledger.is_store_full();
     if ledger.estimate_clock().await != Ok(true) {
         return Err(write_error);
     }
-    tracing::warn!(error = %write_error, "cannot write to the ledger; deleting its expired results");
-    ledger.collect_garbage_except(retention, CrashedDrivers::Unknown).await.or(Err(write_error))
+    tracing::warn!(error = %write_error, is_full, "cannot write to the ledger");
+    // The query log may lack the expired queries, so only a lack of space justifies this.
+    if !is_full {
+        return Ok(());
+    }
+    ledger.collect_garbage(retention, &()).await.or(Err(write_error))
 }
 
 /// Completes the start of a node for which [`join_or_collect`] has returned `false`.
@@ -83,7 +88,7 @@ pub(crate) async fn join_when_writable(
     retention: Duration,
 ) -> Result<()> {
     loop {
-        match join_cluster(ledger, cluster, seeds, retention).await {
+        match join_cluster(ledger, cluster, seeds).await {
             Err(error) if error.kind.is_transient() => {
                 _ = collect_after_error(ledger, retention, error).await;
             }
@@ -93,13 +98,7 @@ pub(crate) async fn join_when_writable(
 }
 
 /// Registers the node in the ledger, and introduces it to the nodes that are registered there.
-async fn join_cluster(
-    ledger: &Ledger,
-    cluster: &Cluster,
-    seeds: &Arc<SeedVerifier>,
-    retention: Duration,
-) -> Result<()> {
-    ledger.record_retention(retention).await?;
+async fn join_cluster(ledger: &Ledger, cluster: &Cluster, seeds: &Arc<SeedVerifier>) -> Result<()> {
     register_node(ledger, cluster, seeds).await?;
     let announcement = tokio::spawn(Arc::clone(seeds).announce_to_seeds(cluster.clone()));
     _ = timeout(JOIN_TIMEOUT, announcement).await;
@@ -168,25 +167,16 @@ pub(crate) async fn collect_garbage(
     retention: Duration,
     state: watch::Receiver<NodeState>,
 ) {
-    let run_collection = async || {
-        // An error of the log must not stop the collection. The periodic recovery reports it.
-        if retention < LOG_RECOVERY_PERIOD {
-            _ = timeout(LOG_RECOVERY_TIMEOUT, query_log.recover_crashed_nodes()).await;
-        }
-        let listing = query_log.list_unrecovered_nodes().await;
-        let crashed_drivers =
-            listing.as_deref().map_or(CrashedDrivers::Unknown, CrashedDrivers::Listed);
-        ledger.collect_garbage_except(retention, crashed_drivers).await
-    };
+    let interval = MAX_COLLECTION_INTERVAL.min(retention / COLLECTIONS_PER_RETENTION);
     sleep(FIRST_COLLECTION_DELAY).await;
     loop {
         let member_count = state.borrow().member_count;
         if rand::random_range(0..member_count) == 0
-            && let Err(error) = run_collection().await
+            && let Err(error) = ledger.collect_garbage(retention, &*query_log).await
         {
             tracing::warn!(%error, "cannot collect the ledger's garbage");
         }
-        sleep((retention / COLLECTIONS_PER_RETENTION).mul_f64(rand::random_range(0.5..1.5))).await;
+        sleep(interval.mul_f64(rand::random_range(0.5..1.5))).await;
     }
 }
 

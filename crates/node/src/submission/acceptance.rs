@@ -4,15 +4,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shoal_core::{QueryId, Result};
-use shoal_ledger::{IdempotencyKey, Lookup, QueryHeader, create_query_id, parse_retention_hint};
+use shoal_ledger::{IdempotencyKey, Lookup, Period, QueryHeader};
 use shoal_monitor::PlanningTimes;
 use shoal_scheduler::{AdmissionRequest, Progress, Submission};
 
 use crate::control::reservation::Reservation;
 use crate::submission::service::NodeService;
-
-/// A query is submitted again if its accept time turns out to be earlier than the store's by this.
-const MAX_CLOCK_ERROR: Duration = Duration::from_secs(10);
 
 /// A query that is ready for the scheduler.
 pub(crate) struct PlannedSubmission {
@@ -31,29 +28,27 @@ pub(crate) enum Preparation {
 
 impl NodeService {
     pub(crate) fn create_query_id(&self) -> QueryId {
-        create_query_id(rand::random(), self.result_retention)
+        self.ledger.create_query_id(rand::random(), self.result_retention, self.query_log_days)
     }
 
-    /// A forwarded query's ID holds the retention of the client's node, which may be longer.
-    pub(crate) fn choose_retention(&self, query_id: QueryId) -> Duration {
-        let local_hint = parse_retention_hint(create_query_id(0, self.result_retention));
-        let hint = parse_retention_hint(query_id).filter(|&hint| Some(hint) > local_hint);
-        hint.unwrap_or(self.result_retention)
+    /// A forwarded query has the retention in its ID, which is that of the client's node.
+    pub(crate) fn choose_retention(&self, query_id: QueryId, is_forwarded: bool) -> Duration {
+        let period = Period::from_id(query_id).filter(|_| is_forwarded);
+        period.map_or(self.result_retention, Period::get_retention)
     }
 
     /// Returns once the ledger has a durable record of the query.
     ///
     /// A suspend leaves the node's estimate of the store's clock behind, and only the time of a write
-    /// shows that. Other nodes may then regard the query as expired, so no client learns of it, and
-    /// its plan is submitted again under a new ID. So is that of a node that was paused for so
-    /// long that its idempotency key has got another query.
+    /// shows that. If other nodes may therefore regard the query as expired, and none of them can
+    /// know its ID, it is cancelled and replaced. So is the query of a node that was paused for so
+    /// long that its idempotency key has got another. No step of a clock replaces any other ID.
     pub(crate) async fn accept_query(
         &self,
         mut planned: PlannedSubmission,
         mut key: Option<IdempotencyKey>,
         reservation: Reservation,
     ) -> Result<Progress> {
-        let accepted_at = planned.submission.header.accepted_at;
         let progress = self.submit_planned(&mut planned, key.as_mut(), reservation).await?;
         let header = progress.get_header();
         if *header != *planned.submission.header {
@@ -61,30 +56,25 @@ impl NodeService {
         }
         let is_finished = matches!(progress, Progress::Finished(_));
         let check_binding = async {
-            let Some(key) = &key else { return Ok(false) };
-            self.ledger.has_later_binding(key).await
+            let Some(key) = &mut key else { return Ok(false) };
+            self.ledger.follow_later_binding(key).await
         };
         let ((), is_rebound) = tokio::try_join!(
             self.ledger.read_accept_time(header.query_id, is_finished),
             check_binding
         )?;
         let corrected_time = self.ledger.get_store_time() - planned.started_at.elapsed();
-        let clock_error = corrected_time.measure_since(accepted_at);
-        // Another submission of the key may have confirmed the ID, so it changes only if it must.
-        let max_clock_error = match key {
-            Some(_) => header.retention.unwrap_or_default() / 2,
-            None => MAX_CLOCK_ERROR,
-        };
-        if clock_error <= max_clock_error && !is_rebound {
+        let clock_error = corrected_time.measure_since(header.accepted_at);
+        let may_have_expired = clock_error > header.retention.unwrap_or_default() / 2;
+        if !is_rebound && (planned.submission.is_keyed || !may_have_expired) {
             return Ok(progress);
         }
 
         tracing::warn!(?clock_error, is_rebound, "a query's accept is stale, so it is repeated");
-        if let Some(key) = &mut key {
-            key.withdraw_query(header.query_id);
-        }
         let request = AdmissionRequest { class: header.priority.class, user: header.user.clone() };
-        let query_id = create_query_id(rand::random(), header.retention.unwrap_or_default());
+        let retention = header.retention.unwrap_or_default();
+        let query_id =
+            self.ledger.create_query_id(rand::random(), retention, header.query_log_days);
         planned.submission.header =
             Arc::new(QueryHeader { query_id, accepted_at: corrected_time, ..header.clone() });
         if let Progress::Accepted { header, driver } = progress {

@@ -33,7 +33,7 @@ impl RejectionRecorder {
         self.monitor.track_planning(&Statement { user, application_name, class, sql })
     }
 
-    pub(crate) fn record_statement_error(
+    pub(crate) async fn record_statement_error(
         &self,
         session: &Session,
         sql: &str,
@@ -42,11 +42,11 @@ impl RejectionRecorder {
     ) {
         let (user, (class, ref application_name)) = (session.get_user(), get_origin(session));
         let rejection = Rejection { user, application_name, class, sql, elapsed, error };
-        self.monitor.get_history().record_rejection(&rejection);
+        self.monitor.record_rejection(&rejection).await;
     }
 
     /// Records that `user` got `error` instead of the outcome of `query_id`.
-    pub(crate) fn record_delivery_error(
+    pub(crate) async fn record_delivery_error(
         &self,
         user: &str,
         query_id: QueryId,
@@ -58,7 +58,7 @@ impl RejectionRecorder {
             origin.unwrap_or((WorkloadClass::Analyst, String::new()));
         let sql = &format!("SELECT * FROM query_result('{query_id}')");
         let rejection = Rejection { user, application_name, class, sql, elapsed, error };
-        self.monitor.get_history().record_rejection(&rejection);
+        self.monitor.record_rejection(&rejection).await;
     }
 }
 

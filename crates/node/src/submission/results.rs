@@ -88,8 +88,9 @@ impl ResultReader {
             stream::iter([decode_chunk(result.inline)]).boxed()
         } else {
             let source = Arc::clone(source);
-            let reads = (result.files.into_iter())
-                .map(move |file| (file.byte_count as u32, read_file(Arc::clone(&source), file)));
+            let reads = (result.files.into_iter()).map(move |file| {
+                (file.get_stream_bytes() as u32, read_file(Arc::clone(&source), file))
+            });
             read_ahead(reads, Arc::clone(&self.budget)).boxed()
         };
         let first = chunks.next().await.expect("both branches have a chunk")?;
@@ -142,7 +143,7 @@ impl ResultReader {
 
 /// Returns what a stalled client of `result` holds.
 pub(crate) fn estimate_transfer_bytes(result: &SavedResult) -> usize {
-    let sizes = result.files.iter().map(|file| file.byte_count as usize);
+    let sizes = result.files.iter().map(|file| file.get_stream_bytes() as usize);
     let (total_bytes, largest_bytes) = (sizes.clone().sum::<usize>(), sizes.max().unwrap_or(0));
     let window_bytes = match largest_bytes {
         0..MIN_LARGE_FILE_BYTES => MAX_TRANSFER_BYTES,
@@ -186,8 +187,9 @@ fn read_ahead<T: Send + 'static>(
 }
 
 async fn read_file(source: Arc<Forwarder>, file: ResultFile) -> Result<DecodedChunk> {
-    let chunk = source.read_result_file(file).await?;
-    spawn_blocking(|| decode_chunk(chunk)).await.map_err(report_failed_task)?
+    let content = source.read_result_file(file.clone()).await?;
+    let decode = move || decode_chunk(file.decompress_content(content)?);
+    spawn_blocking(decode).await.map_err(report_failed_task)?
 }
 
 /// The batches share the memory of `chunk`.

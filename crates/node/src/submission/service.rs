@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 use arrow::datatypes::DataType;
 use async_trait::async_trait;
 use datafusion::scalar::ScalarValue;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use metrics_exporter_prometheus::PrometheusHandle;
 use sha2::{Digest, Sha256};
 use shoal_core::{
@@ -14,7 +14,7 @@ use shoal_core::{
     QueryStatus, Result, derive_user_key,
 };
 use shoal_executor::{Executor, ResultIndex};
-use shoal_ledger::{Ledger, Manifest, Outcome, QueryHeader};
+use shoal_ledger::{Ledger, Manifest, Outcome, QueryHeader, parse_log_days};
 use shoal_monitor::{Monitor, Overview, PlanningTimes, QueryRecord, QueryReport};
 use shoal_pgcatalog::{Backends, QueryLimiter, SystemCatalog};
 use shoal_planner::SplitOptions;
@@ -112,19 +112,29 @@ impl QueryService for NodeService {
         let record_error = {
             let (rejections, user, start) =
                 (self.rejections.clone(), user.to_owned(), Instant::now());
-            move |error: &Error| {
-                rejections.record_delivery_error(&user, query_id, start.elapsed(), error)
+            move |error: Error| {
+                let (rejections, user) = (rejections.clone(), user.clone());
+                async move {
+                    rejections
+                        .record_delivery_error(&user, query_id, start.elapsed(), &error)
+                        .await;
+                    error
+                }
             }
         };
         let expiry = self.drain_expiry.clone();
         let result = self.control.fail_when_isolated(self.open_result(user, query_id));
         let result = expiry.run_until_cancelled(result).await;
         let result = result.unwrap_or_else(|| Err(report_drain_expiry(query_id)));
-        let QueryResult { schema, batches } = result.inspect_err(&record_error)??;
+        let QueryResult { schema, batches } = match result {
+            Ok(outcome) => outcome?,
+            Err(error) => return Err(record_error(error).await),
+        };
         let batches = batches.map(move |batch| {
             if expiry.is_cancelled() { Err(report_drain_expiry(query_id)) } else { batch }
         });
-        Ok(QueryResult { schema, batches: batches.inspect_err(record_error).boxed() })
+        let batches = batches.or_else(move |error| record_error(error).map(Err));
+        Ok(QueryResult { schema, batches: batches.boxed() })
     }
 
     async fn cancel(&self, user: &str, query_id: QueryId) -> Result<QueryStatus> {
@@ -136,8 +146,8 @@ impl QueryService for NodeService {
         self.control.fail_when_isolated(request).await
     }
 
-    fn record_rejection(&self, session: &Session, sql: &str, error: &Error) {
-        self.rejections.record_statement_error(session, sql, Duration::ZERO, error);
+    async fn record_rejection(&self, session: &Session, sql: &str, error: &Error) {
+        self.rejections.record_statement_error(session, sql, Duration::ZERO, error).await;
     }
 
     fn get_request_memory(&self) -> &RequestMemory {
@@ -232,30 +242,29 @@ impl NodeService {
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let (sql, start) = (query.get_text(), Instant::now());
-        self.control.fail_when_isolated(work).await.inspect_err(|error| {
-            self.rejections.record_statement_error(session, sql, start.elapsed(), error);
-        })
+        let result = self.control.fail_when_isolated(work).await;
+        if let Err(error) = &result {
+            self.rejections.record_statement_error(session, sql, start.elapsed(), error).await;
+        }
+        result
     }
 
-    /// Admits and plans a query, and makes this node its driver. Another node may submit
-    /// `forwarded_id` too; an idempotency key takes precedence over it. `query_log_days` is that of
-    /// the client's node.
-    pub(crate) async fn submit_locally(
+    /// Admits and plans a query whose `query_id` another node may submit too, and makes this node its
+    /// driver. An idempotency key takes precedence over that ID.
+    pub(crate) async fn submit_forwarded(
         &self,
         request: QueryRequest,
-        forwarded_id: Option<QueryId>,
-        query_log_days: u32,
+        query_id: QueryId,
     ) -> Result<Progress> {
-        let preparation = self.prepare_submission(request, forwarded_id, query_log_days).await?;
-        self.submit_prepared(preparation).await
+        self.submit_prepared(self.prepare_submission(request, query_id, true).await?).await
     }
 
-    /// The part of [`Self::submit_locally`] that writes nothing.
+    /// The part of a submission that writes nothing.
     pub(crate) async fn prepare_submission(
         &self,
         request: QueryRequest,
-        forwarded_id: Option<QueryId>,
-        query_log_days: u32,
+        query_id: QueryId,
+        is_forwarded: bool,
     ) -> Result<Preparation> {
         request.session.get_grants().check_workload_class(request.session.get_workload_class())?;
         let planning = self.rejections.track_planning(&request.session, request.query.get_text());
@@ -272,9 +281,9 @@ impl NodeService {
         let session = &request.session;
         let (class, user) = (session.get_workload_class(), session.get_user().to_owned());
         let reservation = self.control.start_planning(AdmissionRequest { class, user }).await?;
-        let query_id = forwarded_id.unwrap_or_else(|| self.create_query_id());
-        let is_keyed = key.is_some() || forwarded_id.is_some();
-        let planned = self.plan_submission(request, query_id, is_keyed, query_log_days).await?;
+        let is_keyed = key.is_some() || is_forwarded;
+        let retention = self.choose_retention(query_id, is_forwarded);
+        let planned = self.plan_submission(request, query_id, is_keyed, retention).await?;
         drop(planning);
         Ok(Preparation::Planned(Box::new(planned), key, reservation))
     }
@@ -369,7 +378,7 @@ impl NodeService {
         request: QueryRequest,
         query_id: QueryId,
         is_keyed: bool,
-        query_log_days: u32,
+        retention: Duration,
     ) -> Result<PlannedSubmission> {
         let accepted_at_micros = get_unix_micros();
         let accepted_at = self.ledger.get_store_time();
@@ -389,7 +398,6 @@ impl NodeService {
         let (graph, parameters, catalog_time, snapshots, tables, listing_grants) =
             self.run_planning(request, plan).await?;
         let graph = self.plan_memory.admit_graph(graph, class, is_memory_short())?;
-        let retention = self.choose_retention(query_id);
         let header = QueryHeader {
             query_id,
             user: session.get_user().to_owned(),
@@ -403,7 +411,7 @@ impl NodeService {
             accepted_by: self.node_id,
             accepted_at,
             retention: Some(retention),
-            query_log_days,
+            query_log_days: parse_log_days(query_id).unwrap_or_default(),
             engine_version: ENGINE_VERSION.to_owned(),
             // A query that ran for longer would expire without an outcome.
             statement_timeout: Some(self.limiter.get_run_time(&session).min(retention)),

@@ -108,6 +108,7 @@ impl Dispatcher {
         leases: &[Lease],
     ) {
         let (error_count, _) = self.failure_counts.errors.increment_counts(leases);
+        let knows_members = context.now >= context.started_at + JOIN_PERIOD;
         let (mut is_repeated, mut is_confirmed) = (false, false);
         let eligible = context.peers.get_eligible(self.policy.group);
         for Lease { batch, .. } in leases {
@@ -122,7 +123,7 @@ impl Dispatcher {
                     })
                 };
                 is_confirmed |= workers.len() >= MAX_TASK_ERRORS as usize
-                    || error_count >= MAX_TASK_ERRORS && has_no_other_node();
+                    || error_count >= MAX_TASK_ERRORS && knows_members && has_no_other_node();
             }
         }
         // The worker's memory may be taken by other queries, or the store may answer it differently
@@ -139,7 +140,6 @@ impl Dispatcher {
         } else {
             context.peers.exclude(worker, context.now);
         }
-        let knows_members = context.now >= context.started_at + JOIN_PERIOD;
         if is_exhausted && knows_members && self.policy.are_all_workers_exhausted(context) {
             self.failure.get_or_insert(error);
             return;

@@ -204,7 +204,7 @@ impl FlightHandlers {
             _ => {
                 let error =
                     Error::new(ErrorKind::Unsupported, "the SQL text must be exactly one query");
-                self.service.record_rejection(session, sql, &error);
+                self.service.record_rejection(session, sql, &error).await;
                 Err(error)
             }
         }

@@ -11,9 +11,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{DefaultBodyLimit, Query, State};
-use axum::http::{StatusCode, header};
-use axum::middleware::{from_fn, from_fn_with_state};
+use axum::extract::{DefaultBodyLimit, Query, Request, State};
+use axum::http::{StatusCode, Version, header};
+use axum::middleware::{from_fn, from_fn_with_state, map_request};
 use axum::response::IntoResponse;
 use axum::routing::{any_service, get, post};
 use axum::{Extension, Router};
@@ -22,6 +22,8 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use serde::Deserialize;
 use tokio::net::TcpListener;
+use tower_http::compression::predicate::SizeAbove;
+use tower_http::compression::{CompressionLayer, CompressionLevel};
 
 use self::error::ApiError;
 use crate::drain::CloseSignal;
@@ -34,6 +36,9 @@ const MAX_BODY_BYTES: usize = 8 * shoal_sql::MAX_SQL_BYTES;
 
 /// Closes a connection that sends no request. It exceeds the idle timeouts of common client pools.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// A shorter body of known size fits in one packet.
+const MIN_COMPRESSED_BYTES: u16 = 1024;
 
 type Service = State<Arc<dyn QueryService>>;
 
@@ -73,9 +78,23 @@ fn create_router(service: Arc<dyn QueryService>, options: &ServerOptions) -> Rou
         .route("/metrics", get(get_metrics))
         .layer(from_fn_with_state(options.clone(), access::refuse_web_pages))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(
+            CompressionLayer::new()
+                .quality(CompressionLevel::Fastest)
+                .compress_when(SizeAbove::new(MIN_COMPRESSED_BYTES)),
+        )
+        .layer(map_request(disable_http_10_compression))
         // A load balancer's probe may have any `Host`.
         .route("/health/ready", get(get_readiness))
         .with_state(service)
+}
+
+/// A compressed body has no `Content-Length`, without which HTTP/1.0 cannot detect its truncation.
+async fn disable_http_10_compression(mut request: Request) -> Request {
+    if request.version() < Version::HTTP_11 {
+        request.headers_mut().remove(header::ACCEPT_ENCODING);
+    }
+    request
 }
 
 async fn serve_connection(

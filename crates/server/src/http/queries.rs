@@ -39,7 +39,7 @@ pub(super) struct Submission {
 
 impl Submission {
     /// Records an error as a rejection.
-    fn create_session(
+    async fn create_session(
         &self,
         service: &dyn QueryService,
         options: &ServerOptions,
@@ -48,17 +48,17 @@ impl Submission {
         let mut session = options.create_session(user, DATABASE);
         match self.apply_settings(&mut session) {
             Ok(()) => Ok(session),
-            Err(error) => Err(self.record_rejection(service, &session, error)),
+            Err(error) => Err(self.record_rejection(service, &session, error).await),
         }
     }
 
-    fn record_rejection(
+    async fn record_rejection(
         &self,
         service: &dyn QueryService,
         session: &Session,
         error: Error,
     ) -> ApiError {
-        service.record_rejection(session, &self.sql, &error);
+        service.record_rejection(session, &self.sql, &error).await;
         error.into()
     }
 
@@ -95,12 +95,12 @@ pub(super) async fn submit_query(
     submission: Result<Json<Submission>, JsonRejection>,
 ) -> Result<impl IntoResponse, ApiError> {
     let Json(submission) = submission?;
-    let session = submission.create_session(&*service, &options, &user)?;
+    let session = submission.create_session(&*service, &options, &user).await?;
     if submission.idempotency_key.as_ref().is_some_and(|key| key.len() > MAX_IDEMPOTENCY_KEY_BYTES)
     {
         let message = format!("idempotency_key is longer than {MAX_IDEMPOTENCY_KEY_BYTES} bytes");
         let error = Error::new(ErrorKind::LimitExceeded, message);
-        return Err(submission.record_rejection(&*service, &session, error));
+        return Err(submission.record_rejection(&*service, &session, error).await);
     }
     let script = parse_script(&*service, &session, &submission.sql).await?;
     let status = match script.get_only_statement() {
@@ -111,7 +111,9 @@ pub(super) async fn submit_query(
             service.get_status(&user, reattach.get_query_id(&[])?).await?
         }
         _ => {
-            return Err(submission.record_rejection(&*service, &session, report_other_statement()));
+            return Err(submission
+                .record_rejection(&*service, &session, report_other_statement())
+                .await);
         }
     };
     let location = [(header::LOCATION, format!("/v1/queries/{}", status.query_id))];
@@ -126,10 +128,12 @@ pub(super) async fn explain_query(
     submission: Result<Json<Submission>, JsonRejection>,
 ) -> Result<String, ApiError> {
     let Json(submission) = submission?;
-    let session = submission.create_session(&*service, &options, &user)?;
+    let session = submission.create_session(&*service, &options, &user).await?;
     let script = parse_script(&*service, &session, &submission.sql).await?;
     let Some(Statement::Query(query)) = script.get_only_statement() else {
-        return Err(submission.record_rejection(&*service, &session, report_other_statement()));
+        return Err(submission
+            .record_rejection(&*service, &session, report_other_statement())
+            .await);
     };
     Ok(service.explain(submission.create_request(session, query), false).await?)
 }

@@ -202,8 +202,10 @@ impl Connection {
             (self.service.get_system_catalog(), self.transaction.get_session());
         let (process_id, _) = self.cancel.get_key();
         let run = catalog.run_query(session, query, parameters, Some(process_id));
-        let run =
-            run.inspect_err(|it| self.service.record_rejection(session, query.get_text(), it));
+        let run = run.or_else(|error| async {
+            self.service.record_rejection(session, query.get_text(), &error).await;
+            Err(error)
+        });
         let result = run_interruptibly(run, &mut self.wire, &mut self.cancel).await?;
         for change in result.setting_changes {
             self.transaction
