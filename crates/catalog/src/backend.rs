@@ -50,6 +50,11 @@ pub(crate) trait Backend: Send + Sync {
 
     /// A namespace that does not exist has no tables or views.
     async fn list_objects(&self, namespace: &str) -> Result<Vec<(String, ObjectKind)>>;
+
+    /// Returns whether [`Self::list_objects`] would return any.
+    async fn has_objects(&self, namespace: &str) -> Result<bool> {
+        Ok(!self.list_objects(namespace).await?.is_empty())
+    }
 }
 
 /// `directory_bytes` limits the memory for listings of Parquet directories.

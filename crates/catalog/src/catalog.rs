@@ -181,7 +181,7 @@ impl Catalog {
 
     /// Returns whether `namespace` has a table or a view, without listing other namespaces.
     pub async fn has_objects(&self, namespace: &str) -> Result<bool> {
-        Ok(is_valid_name(namespace) && !self.backend.list_objects(namespace).await?.is_empty())
+        Ok(is_valid_name(namespace) && self.backend.has_objects(namespace).await?)
     }
 
     /// Returns the namespace, name and kind of every table and view, in order. A namespace whose

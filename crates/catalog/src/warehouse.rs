@@ -1,6 +1,7 @@
 //! A directory tree as a catalog: `<namespace>/<table>` holds an Iceberg table in the Hadoop
 //! layout, or Parquet files.
 
+use std::future::ready;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -80,6 +81,22 @@ impl Warehouse {
         Ok(names.filter(|name| is_valid_name(name)).map(String::from).collect())
     }
 
+    async fn list_table_candidates(&self, namespace: &str) -> Result<Vec<String>> {
+        let candidates = self.list_directories(&format!("{}/{namespace}", self.url)).await?;
+        if candidates.is_empty()
+            && self.storage.list_local_names(&self.url).await?.is_none_or(|names| names.is_empty())
+        {
+            self.storage.report_absent_directory(&self.url);
+        }
+        Ok(candidates)
+    }
+
+    async fn is_table(&self, namespace: &str, name: &str) -> Result<bool> {
+        let url = self.format_table_url(namespace, name);
+        Ok(MetadataDirectory::new(self.storage.clone(), &url).has_table().await?
+            || self.directories.has_table(&url).await?)
+    }
+
     fn format_table_url(&self, namespace: &str, name: &str) -> String {
         format!("{}/{namespace}/{name}", self.url)
     }
@@ -129,19 +146,22 @@ impl Backend for Warehouse {
     }
 
     async fn list_objects(&self, namespace: &str) -> Result<Vec<(String, ObjectKind)>> {
-        let candidates = self.list_directories(&format!("{}/{namespace}", self.url)).await?;
-        if candidates.is_empty()
-            && self.storage.list_local_names(&self.url).await?.is_none_or(|names| names.is_empty())
-        {
-            self.storage.report_absent_directory(&self.url);
-        }
+        let candidates = self.list_table_candidates(namespace).await?;
         let check_table = |name: String| async move {
-            let url = self.format_table_url(namespace, &name);
-            let is_table = MetadataDirectory::new(self.storage.clone(), &url).has_table().await?
-                || self.directories.has_table(&url).await?;
+            let is_table = self.is_table(namespace, &name).await?;
             Result::<_>::Ok(Vec::from_iter(is_table.then_some((name, ObjectKind::Table))))
         };
         let checks = stream::iter(candidates).map(check_table);
         checks.buffered(MAX_CONCURRENT_TABLE_CHECKS).try_concat().await
+    }
+
+    async fn has_objects(&self, namespace: &str) -> Result<bool> {
+        let mut candidates = self.list_table_candidates(namespace).await?;
+        let Some(last) = candidates.pop() else { return Ok(false) };
+        // Nearly every directory is a table, so one is checked before all others.
+        let check_table = |name: String| async move { self.is_table(namespace, &name).await };
+        let checks =
+            stream::iter(candidates).map(check_table).buffered(MAX_CONCURRENT_TABLE_CHECKS);
+        Ok(check_table(last).await? || checks.try_any(ready).await?)
     }
 }

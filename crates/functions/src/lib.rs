@@ -14,6 +14,7 @@ pub mod deadline;
 pub mod decimal;
 pub mod decimals;
 pub mod error;
+pub mod fallibility;
 pub mod fallible;
 pub mod field_names;
 pub mod float_aggregates;

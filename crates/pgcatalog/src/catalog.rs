@@ -1,7 +1,6 @@
 //! The entry points, which also enforce a session's grants.
 
 use std::future::ready;
-use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,14 +9,12 @@ use arrow::datatypes::{DataType, Schema, SchemaRef};
 use arrow::record_batch::RecordBatch;
 use async_trait::async_trait;
 use datafusion::scalar::ScalarValue;
-use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shoal_core::{AccountLease, Error, ErrorKind, Result};
 use shoal_sql::{Description, Query, Session, convert_error};
-use shoal_traversal::visit_relations;
 
 use crate::constants::Constants;
 use crate::context::Context;
@@ -27,8 +24,7 @@ use crate::lanes::Lanes;
 use crate::{Backends, SettingChange};
 
 const MAX_CONCURRENT_SCHEMA_LOADS: usize = 32;
-/// Further entries of a search path count as existing.
-const MAX_RESOLVED_NAMESPACES: usize = 32;
+const MAX_CONCURRENT_NAMESPACE_LOOKUPS: usize = 32;
 
 /// A listing may cost a request per table, and one `\d` is several queries. So the listing of a
 /// lake with at least this many tables is reused for [`LISTING_LIFETIME`].
@@ -149,37 +145,36 @@ impl SystemCatalog {
         Ok(namespaces.filter(is_visible).chain(virtual_namespaces).sorted().dedup().collect())
     }
 
-    /// Returns `session` with the knowledge that `current_schema()` needs in `query`.
-    ///
-    /// Drivers call that function when they connect. So in a query without tables, a namespace whose
-    /// lookup fails counts as existing, unless it has the user's name: the default path begins with
-    /// that, and it rarely exists. In every query, the same holds for a forbidden listing.
-    pub async fn resolve_search_path(&self, session: &Session, query: &Query) -> Session {
-        let virtual_tables = self.source.list_virtual_tables();
-        let has_relations =
-            query.inspect_tree(|tree| visit_relations(tree, |_| ControlFlow::Break(())).is_break());
-        // A query that can guess keeps half of its time for running.
-        let timeout = self.limiter.get_run_time(session) / if has_relations { 1 } else { 2 };
+    /// Returns `session` with the missing namespaces that `current_schema()` skips, or with the error
+    /// of their lookup.
+    pub async fn resolve_search_path(&self, session: &Session) -> Session {
+        let timeout = self.limiter.get_run_time(session);
         let look_up_namespace = |name: String| async {
-            // Tools count on `public`, which every new database of PostgreSQL has.
-            let is_built_in = [PG_CATALOG, INFORMATION_SCHEMA, "public"].contains(&&*name)
-                || virtual_tables.iter().any(|(namespace, _)| *namespace == name);
-            let exists = is_built_in
-                || session.get_grants().can_list_namespace(&name)
-                    && match apply_run_time(timeout, self.source.has_tables(&name)).await {
-                        Err(error)
-                            if !has_relations || error.kind == ErrorKind::PermissionDenied =>
-                        {
-                            name != session.get_user()
-                        }
-                        has_tables => has_tables?,
-                    };
+            let exists = apply_run_time(timeout, self.has_namespace(session, &name)).await?;
             Result::<_>::Ok((name, exists))
         };
-        let names = session.get_search_path().into_iter().take(MAX_RESOLVED_NAMESPACES);
-        let lookups = FuturesOrdered::from_iter(names.map(look_up_namespace));
+        let lookups = stream::iter(session.get_search_path())
+            .map(look_up_namespace)
+            .buffered(MAX_CONCURRENT_NAMESPACE_LOOKUPS);
         let missing = lookups.try_take_while(|(_, exists)| ready(Ok(!exists))).map_ok(|it| it.0);
         session.clone().with_missing_namespaces(missing.try_collect().await)
+    }
+
+    /// Returns whether the namespace `name` exists and the user of `session` may see it.
+    async fn has_namespace(&self, session: &Session, name: &str) -> Result<bool> {
+        // Tools count on `public`, which every new database of PostgreSQL has.
+        let is_built_in = [PG_CATALOG, INFORMATION_SCHEMA, "public"].contains(&name)
+            || self.source.list_virtual_tables().iter().any(|(namespace, _)| namespace == name);
+        if is_built_in || !session.get_grants().can_list_namespace(name) {
+            return Ok(is_built_in);
+        }
+        match self.source.has_tables(name).await {
+            // A catalog may forbid the listing of a namespace whether or not it exists.
+            Err(error) if error.kind == ErrorKind::PermissionDenied => {
+                Ok(self.source.list_namespaces().await?.iter().any(|namespace| namespace == name))
+            }
+            has_tables => has_tables,
+        }
     }
 
     /// Returns the tables that the user of `session` may read, in order.
@@ -203,11 +198,11 @@ impl SystemCatalog {
 
     /// Returns the schema of each of `tables`, which come from [`Self::list_tables`].
     ///
-    /// A table that was dropped, is corrupt or needs an unsupported feature has no columns, so that
-    /// it does not hide the others.
+    /// A table that was dropped, is forbidden or corrupt, or needs an unsupported feature has no
+    /// columns, so that it does not hide the others.
     pub async fn load_schemas(&self, tables: Vec<TableEntry>) -> Result<Vec<SchemaRef>> {
         let load_schema = |table| async move {
-            let schema = ignore_permanent_error(&table, self.source.load_schema(&table).await)?;
+            let schema = ignore_table_error(&table, self.source.load_schema(&table).await)?;
             Result::<_>::Ok(schema.unwrap_or_else(|| Arc::new(Schema::empty())))
         };
         stream::iter(tables)
@@ -222,9 +217,8 @@ impl SystemCatalog {
         &self,
         views: Vec<&TableEntry>,
     ) -> Result<Vec<Option<String>>> {
-        let load_text = |view| async move {
-            ignore_permanent_error(view, self.source.load_view_text(view).await)
-        };
+        let load_text =
+            |view| async move { ignore_table_error(view, self.source.load_view_text(view).await) };
         stream::iter(views).map(load_text).buffered(MAX_CONCURRENT_SCHEMA_LOADS).try_collect().await
     }
 
@@ -279,7 +273,7 @@ impl SystemCatalog {
     ) -> Result<T> {
         let run = async {
             let mut resolved = match query.may_call_function("current_schema") {
-                true => self.resolve_search_path(session, query).await,
+                true => self.resolve_search_path(session).await,
                 false => session.clone(),
             };
             // Each operator is bound on its own, and all must see one time.
@@ -306,9 +300,20 @@ async fn apply_run_time<T>(timeout: Duration, work: impl Future<Output = Result<
     })?
 }
 
-fn ignore_permanent_error<T>(table: &TableEntry, result: Result<Option<T>>) -> Result<Option<T>> {
+/// Ignores an error that describes only `table`. Any other may be a failure of the catalog.
+fn ignore_table_error<T>(table: &TableEntry, result: Result<Option<T>>) -> Result<Option<T>> {
+    use ErrorKind::{
+        Corrupt, LimitExceeded, MissingFile, PermissionDenied, UndefinedTable, Unsupported,
+    };
     match result {
-        Err(error) if !error.kind.is_transient() => {
+        Err(
+            error @ Error {
+                kind:
+                    Corrupt | LimitExceeded | MissingFile | PermissionDenied | UndefinedTable
+                    | Unsupported,
+                ..
+            },
+        ) => {
             tracing::debug!(?table, %error, "a table is listed without its details");
             Ok(None)
         }

@@ -11,6 +11,7 @@ from contextlib import ExitStack, contextmanager
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
+import flask
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -396,12 +397,13 @@ def test_advertised_name_must_not_resolve_to_loopback(binary_directory, tmp_path
 
 
 CURRENT_SCHEMA_QUERIES = [
+    "SELECT current_schema",
     "SELECT current_schema FROM db.t",
     "SELECT table_schema FROM information_schema.tables WHERE table_schema = current_schema",
 ]
 
 
-@pytest.mark.parametrize("sql", ["SELECT current_schema", CURRENT_SCHEMA_QUERIES[1]])
+@pytest.mark.parametrize("sql", CURRENT_SCHEMA_QUERIES[::2])
 def test_current_schema_waits_for_a_slow_catalog(start_lake, catalog, sql):
     lake = start_lake(catalog)
     catalog.rest_server.intercept_request = lambda it: time.sleep(2.5 * (it == "absent"))
@@ -430,24 +432,23 @@ def test_current_schema_obeys_statement_timeout(start_lake, catalog):
 
     with psycopg.connect(f"postgresql://analyst@{lake.nodes[0]['pg']}/shoal") as connection:
         connection.execute("SET statement_timeout = '4s'")
-        assert connection.execute("SELECT current_schema()").fetchall() == [("public",)]
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            connection.execute("SELECT current_schema()")
 
 
-def test_current_schema_needs_no_answer_from_the_catalog(start_lake, catalog):
+def test_current_schema_finds_a_forbidden_namespace_in_the_listing(start_lake, catalog):
     lake = start_lake(catalog)
-    catalog.rest_server.required_headers = {"Absent": "so every request fails"}
-
-    with psycopg.connect(f"postgresql://analyst@{lake.nodes[0]['pg']}/shoal") as connection:
-        assert connection.execute("SELECT current_schema()").fetchall() == [("public",)]
-        connection.execute("SET search_path = db, public")
-        assert connection.execute("SELECT current_schema()").fetchall() == [("db",)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-71: drivers must connect")
-def test_current_schema_skips_an_absent_namespace_while_the_catalog_fails(start_lake, catalog):
-    lake = start_lake(catalog)
-    catalog.rest_server.required_headers = {"Absent": "so every request fails"}
+    catalog.rest_server.intercept_request = dict.fromkeys(["absent", "db"], ({}, 403)).get
 
     with psycopg.connect(f"postgresql://analyst@{lake.nodes[0]['pg']}/shoal") as connection:
         connection.execute("SET search_path = absent, db")
         assert connection.execute("SELECT current_schema()").fetchall() == [("db",)]
+
+
+def test_columns_are_not_omitted_after_a_catalog_error(start_lake, catalog):
+    lake = start_lake(catalog)
+    catalog.rest_server.intercept_request = lambda _: (
+        ({}, 400) if "/tables/" in flask.request.path else None
+    )
+    with pytest.raises(psycopg.Error, match="400"):
+        lake.run_query("SELECT column_name FROM information_schema.columns")

@@ -82,7 +82,7 @@ impl QueryPlanner {
         let PlannedQuery { plan, schema } = if query.is_catalog_query() {
             self.plan_catalog_query(session, query, parameters).await?
         } else if query.may_call_function("current_schema") {
-            let session = self.system_catalog.resolve_search_path(session, query).await;
+            let session = self.system_catalog.resolve_search_path(session).await;
             self.sql.plan(&session, query, parameters, &tables).await?
         } else {
             self.sql.plan(session, query, parameters, &tables).await?

@@ -7,18 +7,13 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::Schema;
-use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{JoinSide, JoinType, Result};
-use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::PhysicalExprRef;
-use datafusion::physical_expr::expressions::{
-    BinaryExpr, CaseExpr, CastExpr, Column, InListExpr, IsNotNullExpr, IsNullExpr, Literal, NotExpr,
-};
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use itertools::Itertools;
+use shoal_functions::fallibility::can_physical_expr_fail;
 
 use super::Splitter;
 use super::columns::{
@@ -194,7 +189,7 @@ impl Splitter<'_> {
             / self.estimator.bound_group_count(input, &demand.keys);
         // The arguments are now also evaluated for the rows that a join drops.
         if reduction < min_reduction
-            || demand.arguments.iter().any(|it| can_fail(it, &input.schema()))
+            || demand.arguments.iter().any(|it| can_physical_expr_fail(it, &input.schema()))
         {
             return Ok(None);
         }
@@ -254,25 +249,4 @@ fn merge_states(
         input,
         partial.input_schema(),
     )?))
-}
-
-/// Returns false only for comparisons, conditionals and widening casts.
-pub(super) fn can_fail(expression: &PhysicalExprRef, schema: &Schema) -> bool {
-    let is_total = |node: &PhysicalExprRef| {
-        if let Some(binary) = node.downcast_ref::<BinaryExpr>() {
-            use Operator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
-            matches!(binary.op(), And | Or | Eq | NotEq | Lt | LtEq | Gt | GtEq)
-        } else if let Some(cast) = node.downcast_ref::<CastExpr>() {
-            cast.expr().data_type(schema).is_ok_and(|source| cast.is_bigger_cast(&source))
-        } else {
-            node.is::<Column>()
-                || node.is::<Literal>()
-                || node.is::<CaseExpr>()
-                || node.is::<InListExpr>()
-                || node.is::<IsNullExpr>()
-                || node.is::<IsNotNullExpr>()
-                || node.is::<NotExpr>()
-        }
-    };
-    expression.exists(|node| Ok(!is_total(node))).unwrap_or(true)
 }

@@ -13,9 +13,9 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::joins::utils::JoinFilter;
 use itertools::Itertools;
+use shoal_functions::fallibility::can_physical_expr_fail;
 
 use super::columns::{list_read_columns, reindex_columns};
-use super::eager_aggregation::can_fail;
 use super::join::{Join, SIDES};
 use crate::PlanRef;
 use crate::ordering::has_order;
@@ -69,7 +69,7 @@ fn parse_null_safe_equality(
         let data_type = operand
             .data_type(filter.schema())
             .ok()
-            .filter(|it| !it.is_nested() && !can_fail(operand, filter.schema()))?;
+            .filter(|it| !it.is_nested() && !can_physical_expr_fail(operand, filter.schema()))?;
         let key = reindex_columns(operand, |column| origins[column].index).ok()?;
         Some((sides.dedup().exactly_one().ok()?, data_type, key))
     };

@@ -17,6 +17,7 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+use shoal_functions::fallibility::can_expr_fail;
 
 use super::inferred_conditions::push_down_conditions;
 use crate::optimize::plans::{add_filter, any_node};
@@ -51,7 +52,7 @@ impl OptimizerRule for GuardedPushDownFilter {
         }
         let (fixed, movable): (Vec<_>, Vec<_>) = conditions.into_iter().partition(|it| {
             count_copied_nodes(it, input) > MAX_COPIED_NODE_COUNT
-                || is_except(input) && may_fail(it)
+                || is_except(input) && can_expr_fail(it, input.schema())
         });
         if fixed.is_empty() {
             return push_down_conditions(plan, config);
@@ -68,23 +69,6 @@ impl OptimizerRule for GuardedPushDownFilter {
 fn is_except(operator: &LogicalPlan) -> bool {
     matches!(operator, LogicalPlan::Join(join)
         if join.join_type == JoinType::LeftAnti && join.null_equality == NullEquality::NullEqualsNull)
-}
-
-/// Returns whether `condition` does more than compare columns and literals.
-fn may_fail(condition: &Expr) -> bool {
-    any_node(condition, |node| match node {
-        Expr::BinaryExpr(it) => !it.op.is_logic_operator() && it.op.negate().is_none(),
-        Expr::Alias(_)
-        | Expr::Between(_)
-        | Expr::Column(_)
-        | Expr::InList(_)
-        | Expr::IsNotNull(_)
-        | Expr::IsNull(_)
-        | Expr::Like(_)
-        | Expr::Literal(..)
-        | Expr::Not(_) => false,
-        _ => true,
-    })
 }
 
 /// Returns by how much `condition` would grow below `operator`, beyond one copy of each definition.

@@ -1,4 +1,4 @@
-//! Keeps a condition that parses a join key, or divides by it, away from the other input of the join.
+//! Keeps a condition that can fail on a join key away from the other input of the join.
 //!
 //! DataFusion copies each condition on a key to the other key, where it can fail on a value that has
 //! no match. It does so only if both keys are bare columns.
@@ -6,84 +6,74 @@
 use std::mem;
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
-use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Join, LogicalPlan, Operator};
+use datafusion::common::{Result, internal_err};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction};
+use datafusion::logical_expr::{Expr, Join, LogicalPlan};
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
-use itertools::Itertools;
+use shoal_functions::fallibility::can_node_fail;
 
-use crate::kernels::{decimal, floats, interval};
-use crate::optimize::plans::any_node;
+use crate::optimize::plans::{add_filter, any_node};
 
-/// Applies DataFusion's rule to the root of `plan`, with an alias around each such key.
+/// Applies DataFusion's rule to the root of `plan`. Such conditions move in a second step, with an alias
+/// around each key, so that the others are still copied and prune both inputs.
 pub(super) fn push_down_conditions(
-    mut plan: LogicalPlan,
+    plan: LogicalPlan,
     config: &dyn OptimizerConfig,
 ) -> Result<Transformed<LogicalPlan>> {
-    let key_indexes = find_fallible_keys(&plan);
-    let map_keys = |plan: &mut LogicalPlan, map: fn(Expr) -> Expr| {
-        for index in &key_indexes {
-            if let Some((key, _)) = get_filtered_join(plan).and_then(|it| it.on.get_mut(*index)) {
-                *key = map(mem::take(key));
-            }
-        }
-    };
-    map_keys(&mut plan, |key| key.alias("key"));
-    let mut result = PushDownFilter::new().rewrite(plan, config)?;
-    map_keys(&mut result.data, Expr::unalias);
-    Ok(result)
+    let (mut filters, mut input) = (Vec::new(), &plan);
+    while let LogicalPlan::Filter(filter) = input {
+        filters.insert(0, &filter.predicate);
+        input = &filter.input;
+    }
+    let LogicalPlan::Join(join) = input else { return PushDownFilter::new().rewrite(plan, config) };
+    let (fallible_filters, other_filters) = partition_conditions(filters, join);
+    let (fallible_join_conditions, other_join_conditions) =
+        partition_conditions(&join.filter, join);
+    if fallible_filters.is_empty() && fallible_join_conditions.is_empty() {
+        return PushDownFilter::new().rewrite(plan, config);
+    }
+    let join =
+        Join { filter: conjunction(other_join_conditions.into_iter().cloned()), ..join.clone() };
+    let result = add_filter(LogicalPlan::Join(join), other_filters.into_iter().cloned())?;
+    let mut result = PushDownFilter::new().rewrite(result, config)?.data;
+
+    let join = get_filtered_join(&mut result)?;
+    join.filter = conjunction(
+        join.filter.take().into_iter().chain(fallible_join_conditions.into_iter().cloned()),
+    );
+    map_left_keys(join, |key| key.alias("key"));
+    let result = add_filter(result, fallible_filters.into_iter().cloned())?;
+    let mut result = PushDownFilter::new().rewrite(result, config)?.data;
+    map_left_keys(get_filtered_join(&mut result)?, Expr::unalias);
+    Ok(Transformed::yes(result))
 }
 
-fn get_filtered_join(plan: &mut LogicalPlan) -> Option<&mut Join> {
+fn get_filtered_join(plan: &mut LogicalPlan) -> Result<&mut Join> {
     match plan {
         LogicalPlan::Filter(filter) => get_filtered_join(Arc::make_mut(&mut filter.input)),
-        LogicalPlan::Join(join) => Some(join),
-        _ => None,
+        LogicalPlan::Join(join) => Ok(join),
+        _ => internal_err!("filter pushdown has replaced a join"),
     }
 }
 
-/// Returns the indexes of the keys on which a condition may fail, if `plan` is a join below any filters.
-fn find_fallible_keys(mut plan: &LogicalPlan) -> Vec<usize> {
-    let mut conditions = Vec::new();
-    while let LogicalPlan::Filter(filter) = plan {
-        conditions.push(&filter.predicate);
-        plan = &filter.input;
-    }
-    let LogicalPlan::Join(join) = plan else { return Vec::new() };
-    conditions.extend(&join.filter);
-    let is_fallible = |key: &Expr, input: &LogicalPlan| {
-        key.try_as_col().is_some()
-            && conditions
-                .iter()
-                .any(|it| any_node(it, |node| may_fail_on(node, key, input.schema())))
-    };
-    let keys = join.on.iter();
-    keys.positions(|(left, right)| is_fallible(left, &join.left) || is_fallible(right, &join.right))
-        .collect()
+fn map_left_keys(join: &mut Join, map: fn(Expr) -> Expr) {
+    join.on.iter_mut().for_each(|(key, _)| *key = map(mem::take(key)));
 }
 
-/// Returns whether `node` divides by a value of `key`, a column of `schema`, or converts it from text.
-fn may_fail_on(node: &Expr, key: &Expr, schema: &DFSchema) -> bool {
-    let reads_key = |operand: &Expr| any_node(operand, |it| it == key);
-    let is_text_of_key = |operand: &Expr| {
-        reads_key(operand) && operand.get_type(schema).is_ok_and(|it| it.is_string())
+/// Returns the conjuncts of `predicates` that can fail on a key of `join`, and the others.
+fn partition_conditions<'a>(
+    predicates: impl IntoIterator<Item = &'a Expr>,
+    join: &Join,
+) -> (Vec<&'a Expr>, Vec<&'a Expr>) {
+    let is_key = |node: &Expr| {
+        node.try_as_col().is_some()
+            && join.on.iter().any(|(left, right)| node == left || node == right)
     };
-    let divisions = [decimal::DIVIDE.kernel, floats::DIVIDE, interval::DIVIDE];
-    match node {
-        Expr::BinaryExpr(BinaryExpr { op: Operator::Divide | Operator::Modulo, right, .. }) => {
-            reads_key(right)
-        }
-        Expr::ScalarFunction(call) if divisions.iter().any(|it| it.is_called_by(node)) => {
-            // The last argument of a kernel is its result type.
-            call.args.iter().nth_back(1).is_some_and(reads_key)
-        }
-        Expr::ScalarFunction(call) => {
-            call.args.iter().any(is_text_of_key)
-                && node.get_type(schema).is_ok_and(|it| !it.is_string() && it != DataType::Boolean)
-        }
-        Expr::Cast(cast) => !cast.field.data_type().is_string() && is_text_of_key(&cast.expr),
-        _ => false,
-    }
+    let can_fail_on_key = |node: &Expr| {
+        [&join.left, &join.right].iter().all(|input| can_node_fail(node, input.schema()))
+            && any_node(node, is_key)
+    };
+    predicates.into_iter().flat_map(split_conjunction).partition(|it| any_node(it, can_fail_on_key))
 }
