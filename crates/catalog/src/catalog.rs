@@ -239,14 +239,18 @@ impl TableVersions {
         })
     }
 
-    /// See [`shoal_sql::TableResolver::list_schemas_at`].
-    pub async fn list_schemas_at(
-        &self,
-        version: &TableVersion,
-        millis: Option<i64>,
-    ) -> Result<Vec<SchemaRef>> {
+    /// See [`shoal_sql::TableResolver::find_evolving_table_id`].
+    pub fn find_evolving_table_id(&self, version: &TableVersion) -> Option<u64> {
         match &self.format {
-            Format::Iceberg(metadata, manifests) if metadata.is_branch(version) => {
+            Format::Iceberg(metadata, _) if metadata.is_branch(version) => Some(metadata.uuid_hash),
+            _ => None,
+        }
+    }
+
+    /// See [`shoal_sql::TableResolver::list_schemas_at`].
+    pub async fn list_schemas_at(&self, millis: Option<i64>) -> Result<Vec<SchemaRef>> {
+        match &self.format {
+            Format::Iceberg(metadata, manifests) => {
                 manifests.list_schemas_at(metadata, millis).await
             }
             _ => Ok(Vec::new()),

@@ -222,6 +222,7 @@ impl Node {
                 backends.clone(),
                 limiter.clone(),
                 CatalogRouter { forwarder: forwarder.clone(), store_access: store_access.clone() },
+                ledger.clone(),
             )),
             backends,
             split_options: options.create_split_options(),

@@ -11,7 +11,6 @@ mod context;
 #[allow(dead_code)]
 mod dialects;
 mod dimensions;
-mod lineage;
 pub mod names;
 mod optimize;
 mod pinning;
@@ -24,8 +23,6 @@ mod syntax;
 mod tables;
 #[allow(dead_code, unused_imports, unreachable_pub)]
 mod types;
-mod view_columns;
-mod view_evolution;
 mod views;
 mod workarounds;
 
@@ -44,4 +41,5 @@ pub use statement::{CopyFormat, CopyOptions, CursorCommand, Query, Reattach, Sta
 pub use syntax::{MAX_NESTING_DEPTH, MAX_SQL_BYTES, Reference, parse, visit_statements};
 pub use tables::{Relation, TableName, TableResolver};
 pub use value_set::ValueSet;
+pub use views::binding::ViewBinding;
 pub use views::{View, ViewText};

@@ -1,22 +1,23 @@
 //! Pins the tables of a query, and those of its views.
 
-use std::collections::BTreeMap;
-use std::slice;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use datafusion::common::{DFSchema, Result as DataFusionResult, TableReference};
+use arrow::datatypes::SchemaRef;
+use datafusion::common::{DFSchema, Result as DataFusionResult};
 use datafusion::execution::SessionState;
 use datafusion::sql::planner::{PlannerContext, SqlToRel};
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
+use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result, TableVersion};
 
 use crate::binder::Binder;
+use crate::dialects::Dialect;
 use crate::provider::QueryContext;
 use crate::tables::{TableSources, VersionClause, resolve_tables};
 use crate::types::Typer;
-use crate::view_evolution::{SchemaMapping, map_schemas};
+use crate::views::binding::{SourceBinding, ViewBinding, has_prefix, list_source_columns};
 use crate::views::{PinnedView, ViewQuery, attach_view_name, check_view_limits};
 use crate::{Query, Relation, Session, TableName, TableResolver, View, convert_error};
 
@@ -31,7 +32,18 @@ pub(crate) async fn pin_tables(
     resolver: &dyn TableResolver,
 ) -> Result<TableSources> {
     let pinner = Pinner { state, session, create_typer, resolver, view_count: AtomicUsize::new(0) };
-    pinner.pin_query(query, Scope { binder, namespace: None, catalog_name: None, depth: 0 }).await
+    pinner
+        .pin_query(
+            query,
+            Scope {
+                binder,
+                dialect: Dialect::Postgres,
+                namespace: None,
+                catalog_name: None,
+                depth: 0,
+            },
+        )
+        .await
 }
 
 struct Pinner<'a> {
@@ -44,6 +56,7 @@ struct Pinner<'a> {
 
 /// How the names and the time travel clauses in one text are interpreted.
 struct Scope {
+    dialect: Dialect,
     binder: Arc<Binder>,
     /// The namespace of unqualified names. `None` selects `search_path`.
     namespace: Option<String>,
@@ -61,9 +74,7 @@ impl Pinner<'_> {
                 mention.check_database(self.session.get_database())?;
             }
             let version = match &mention.version {
-                Some(clause) => {
-                    query.inspect_tree(|_| self.evaluate_version(clause, &scope.binder))
-                }
+                Some(clause) => query.inspect_tree(|_| self.evaluate_version(clause, &scope)),
                 None => Ok(TableVersion::Current),
             };
             mentions.push((mention, version.map_err(convert_error)?));
@@ -117,64 +128,118 @@ impl Pinner<'_> {
             let body = definition.parse_query()?;
             let namespace = definition.default_namespace.as_ref().unwrap_or(&name.namespace);
             let scope = Scope {
-                binder: outer.binder.create_view_binder(body.dialect),
+                binder: outer.binder.clone(),
+                dialect: body.dialect,
                 namespace: Some(namespace.clone()),
                 catalog_name: definition.default_catalog.clone(),
                 depth: outer.depth + 1,
             };
-            let sources = self.pin_query(&body.query, scope).await?;
-            let schema_mappings =
-                self.map_source_schemas(&body, &sources, definition.created_at_ms).await?;
-            Ok(PinnedView { name, definition, body, sources, schema_mappings })
+            let mut sources = self.pin_query(&body.query, scope).await?;
+            let create_binding = Box::pin(self.create_binding(&sources, definition.created_at_ms));
+            let binding = self
+                .resolver
+                .get_or_create_binding(definition.version_hash, create_binding)
+                .await?;
+            self.map_sources(&mut sources, &binding, &definition, &body);
+            Ok(PinnedView { name, definition, body, sources })
         })
     }
 
-    /// Returns [`PinnedView::schema_mappings`].
-    async fn map_source_schemas(
+    /// Finds the schemas that `sources` had at `created_at_ms`. Without that time, any of a table's
+    /// schemas is a candidate.
+    async fn create_binding(
         &self,
-        body: &ViewQuery,
         sources: &TableSources,
         created_at_ms: Option<i64>,
-    ) -> Result<BTreeMap<TableReference, Vec<SchemaMapping>>> {
-        let mut mappings = BTreeMap::new();
-        for (reference, name) in &sources.table_names {
-            let current = sources.tables[reference].schema();
-            let schemas = self.resolver.list_schemas_at(name, None).await?;
-            // The search for the schema of one time may read files.
-            let is_different = |it| !map_schemas(body, slice::from_ref(it), &current).is_empty();
-            if schemas.len() > 1 && schemas.iter().any(is_different) {
-                let schemas = self.resolver.list_schemas_at(name, created_at_ms).await?;
-                mappings.insert(reference.clone(), map_schemas(body, &schemas, &current));
+    ) -> Result<ViewBinding> {
+        let mut bindings = Vec::new();
+        let mut add_source = |name: &TableName, table_id, schemas: &[SchemaRef]| {
+            let candidates = schemas.iter().map(|it| list_source_columns(it)).unique().collect();
+            let TableName { namespace, name, .. } = name.clone();
+            bindings.push(SourceBinding { namespace, name, table_id, candidates });
+        };
+        for name in sources.table_names.values().unique() {
+            if let table_id @ Some(_) = self.resolver.find_evolving_table_id(name) {
+                add_source(
+                    name,
+                    table_id,
+                    &self.resolver.list_schemas_at(name, created_at_ms).await?,
+                );
             }
         }
-        for (reference, PinnedView { definition, .. }) in &sources.views {
-            if let Some(millis) = created_at_ms
-                && definition.created_at_ms > created_at_ms
-                && let Some((_, schema)) = definition.schema_log.range(..=millis).next_back()
+        for PinnedView { name, definition, .. } in sources.views.values() {
+            let schema = match created_at_ms.filter(|_| definition.created_at_ms > created_at_ms) {
+                Some(millis) => definition.schema_log.range(..=millis).next_back().map(|it| it.1),
+                None => Some(&definition.schema),
+            };
+            add_source(name, None, schema.cloned().as_slice());
+        }
+        Ok(ViewBinding { sources: bindings })
+    }
+
+    /// Sets [`TableSources::mappings`].
+    fn map_sources(
+        &self,
+        sources: &mut TableSources,
+        binding: &ViewBinding,
+        definition: &View,
+        body: &ViewQuery,
+    ) {
+        let tables = sources
+            .table_names
+            .iter()
+            .map(|(reference, name)| (reference, name, sources.tables[reference].schema()));
+        let views = sources
+            .views
+            .iter()
+            .map(|(reference, view)| (reference, &view.name, view.definition.schema.clone()));
+        let current_sources = tables
+            .chain(views)
+            .map(|(reference, name, schema)| (reference, name, list_source_columns(&schema)))
+            .collect_vec();
+        let declared_names = definition.list_query_column_names();
+        let find_operand =
+            |reference| body.output_tables.iter().position(|it| it.as_ref() == Some(reference));
+        // The declared columns may be older than the version, as after a representation was added.
+        let has_only_appended_columns = current_sources.iter().all(|(reference, _, columns)| {
+            find_operand(*reference).is_none() || has_prefix(columns, &declared_names)
+        });
+        for (reference, name, columns) in current_sources {
+            let table_id = self.resolver.find_evolving_table_id(name);
+            let can_change = table_id.is_some() || sources.views.contains_key(reference);
+            let Some(mut source) = binding.find_source(name).filter(|_| can_change).cloned() else {
+                continue;
+            };
+            if body.dialect == Dialect::Postgres
+                && let Some(index) = find_operand(reference)
             {
-                let schemas = slice::from_ref(schema);
-                mappings.insert(reference.clone(), map_schemas(body, schemas, &definition.schema));
+                if has_only_appended_columns {
+                    source.truncate_candidates(&declared_names);
+                }
+                source.narrow_candidates(&declared_names, index == 0);
+            }
+            if let Some(mapping) = source.map_columns(&columns, table_id, body.dialect) {
+                sources.mappings.insert(reference.clone(), mapping);
             }
         }
-        mappings.retain(|_, candidates| !candidates.is_empty());
-        Ok(mappings)
     }
 
     fn evaluate_version(
         &self,
         clause: &VersionClause,
-        binder: &Arc<Binder>,
+        scope: &Scope,
     ) -> DataFusionResult<TableVersion> {
         let (VersionClause::Snapshot(expr) | VersionClause::Timestamp(expr)) = clause;
         let no_tables = TableSources::default();
-        if crate::bind::is_enabled() {
-            return crate::bind::Binder::new((self.create_typer)()?, &no_tables)
-                .bind_version(clause);
+        if scope.depth > 0 || crate::bind::is_enabled() {
+            let mut typer = (self.create_typer)()?;
+            typer.set_dialect(scope.dialect)?;
+            return crate::bind::Binder::new(typer, &no_tables).bind_version(clause);
         }
-        let context = QueryContext::new(self.state, &no_tables, binder);
+        let context = QueryContext::new(self.state, &no_tables, &scope.binder);
         let planner = SqlToRel::new(&context);
         let expr =
             planner.sql_to_expr(expr.clone(), &DFSchema::empty(), &mut PlannerContext::new())?;
-        binder.bind_version(clause, expr)
+        scope.binder.bind_version(clause, expr)
     }
 }

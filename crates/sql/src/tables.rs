@@ -10,11 +10,12 @@ use datafusion::catalog::TableProvider;
 use datafusion::common::TableReference;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result, TableVersion};
 
 use crate::Query;
+use crate::views::binding::{SourceMapping, ViewBinding};
 use crate::views::{PinnedView, View};
 
 /// A fully qualified table and its version. It displays as `<namespace>.<name>`.
@@ -53,14 +54,30 @@ pub trait TableResolver: Send + Sync {
     /// namespace in `search_path` is tried.
     async fn resolve_table(&self, name: &TableName) -> Result<Relation>;
 
-    /// Returns the schemas that the resolved table `name` may have had at the Unix time `millis`, or
-    /// at any time if that is `None`, oldest first. A table without a history has none.
+    /// Identifies the resolved table `name` among all that had that name. Returns `None` if the
+    /// selected version has no history of schemas.
+    fn find_evolving_table_id(&self, _name: &TableName) -> Option<u64> {
+        None
+    }
+
+    /// Returns the schemas that the evolving table `name` may have had at the Unix time `millis`, or at any
+    /// time if that is `None`, oldest first. There is none if the table was created later.
     async fn list_schemas_at(
         &self,
         _name: &TableName,
         _millis: Option<i64>,
     ) -> Result<Vec<SchemaRef>> {
         Ok(Vec::new())
+    }
+
+    /// Returns the binding that is stored for [`View::version_hash`], after storing that of `create`
+    /// if there is none.
+    async fn get_or_create_binding(
+        &self,
+        _version_hash: u128,
+        create: BoxFuture<'_, Result<ViewBinding>>,
+    ) -> Result<Arc<ViewBinding>> {
+        create.await.map(Arc::new)
     }
 
     /// Returns whether the user may not read `name`, in which case `search_path` skips it.
@@ -110,6 +127,8 @@ pub(crate) enum VersionClause {
 pub(crate) struct TableSources {
     pub(crate) tables: HashMap<TableReference, Arc<dyn TableProvider>>,
     pub(crate) views: HashMap<TableReference, PinnedView>,
+    /// In a view, the columns of each table or view whose schema may have changed since its creation.
+    pub(crate) mappings: HashMap<TableReference, Arc<SourceMapping>>,
     /// The resolved name of each entry of `tables`.
     pub(crate) table_names: HashMap<TableReference, TableName>,
     /// The namespace of each table or view that is named without one.

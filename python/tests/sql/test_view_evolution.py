@@ -10,7 +10,7 @@ import pytest
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.types import StringType
 
-from support.iceberg_views import create_view_metadata, register_view
+from shoal_tpch.views import create_view_metadata, register_view
 from support.nodes import run_node
 
 ROWS = pa.table({"origin": ["Oslo"], "destination": ["Rome"]})
@@ -20,6 +20,7 @@ UNION = "SELECT * FROM fixed WHERE false UNION ALL SELECT * FROM changed"
 SUBQUERY = "SELECT * FROM fixed WHERE EXISTS (SELECT 1 FROM changed WHERE origin = 'Oslo')"
 DIALECTS = ["postgresql", "spark", "trino"]
 STALE_MESSAGE = 'no longer matches its schema: a column of "changed"'
+UNKNOWN_MESSAGE = 'columns that "changed" had at its creation'
 
 
 @pytest.fixture(scope="module")
@@ -92,6 +93,17 @@ def rename_column(table):
     table.update_schema().rename_column("origin", "source").commit()
 
 
+def swap_names(table):
+    rename_column(table)
+    table.update_schema().rename_column("destination", "origin").commit()
+    table.update_schema().rename_column("source", "destination").commit()
+
+
+def recreate_table(table, names=("destination", "origin")):
+    table.catalog.drop_table(table.name())
+    table.catalog.create_table(table.name(), ROWS.select(names).schema).append(ROWS.select(names))
+
+
 def drop_column(table):
     table.update_schema().delete_column("origin").commit()
 
@@ -125,6 +137,10 @@ def delete_earlier_metadata(table):
             " WHERE EXISTS (SELECT 1 FROM changed WHERE origin = note)",
         ),
         (rename_column, UNION),
+        (rename_column, SUBQUERY),
+        (rename_column, "SELECT origin, c.destination FROM changed c"),
+        (swap_names, "SELECT origin, destination FROM changed"),
+        (swap_names, "SELECT * FROM changed"),
         (drop_column, "SELECT 'Oslo', destination FROM (SELECT * FROM changed) c"),
     ],
 )
@@ -135,8 +151,10 @@ def test_view_keeps_its_rows_after_a_schema_change(namespace, change_schema, sql
     assert namespace.read_view() == EXPECTED_ROWS
 
 
-@pytest.mark.parametrize("dialect", DIALECTS)
-@pytest.mark.parametrize("change_schema", [rename_column, drop_column])
+@pytest.mark.parametrize(
+    ("change_schema", "dialect"),
+    [*((drop_column, it) for it in DIALECTS), (rename_column, "spark"), (rename_column, "trino")],
+)
 def test_removed_name_does_not_bind_to_an_outer_table(namespace, change_schema, dialect):
     namespace.create_view(SUBQUERY, dialect)
     change_schema(namespace.changed)
@@ -181,11 +199,41 @@ def test_unknown_schema_fails_only_a_view_that_depends_on_it(namespace):
     move_column(namespace.changed)
     delete_earlier_metadata(namespace.changed)
     assert namespace.read_view("by_name") == EXPECTED_ROWS
-    with pytest.raises(psycopg.Error, match="before or after its creation"):
+    with pytest.raises(psycopg.Error, match=UNKNOWN_MESSAGE):
         namespace.read_view()
-    move_column(namespace.fixed)
-    delete_earlier_metadata(namespace.fixed)
+
+
+def test_unknown_time_of_an_added_column_keeps_a_union_readable(namespace):
+    for table in [namespace.fixed, namespace.changed]:
+        table.update_schema().add_column("note", StringType()).commit()
+    namespace.create_view(f"SELECT origin, destination FROM ({UNION}) u")
+    for table in [namespace.fixed, namespace.changed]:
+        table.transaction().set_properties(owner="ops").commit_transaction()
+        delete_earlier_metadata(table)
     assert namespace.read_view() == EXPECTED_ROWS
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT origin, destination FROM (SELECT DISTINCT * FROM changed) c",
+        "SELECT origin, destination FROM changed a NATURAL JOIN changed b",
+        "SELECT note, b FROM fixed f (note, b) WHERE note IN (SELECT note FROM changed)",
+    ],
+)
+def test_view_that_may_have_read_an_added_column_is_refused(namespace, sql):
+    namespace.create_view(sql)
+    add_column(namespace.changed)
+    delete_earlier_metadata(namespace.changed)
+    with pytest.raises(psycopg.Error, match=UNKNOWN_MESSAGE):
+        namespace.read_view()
+
+
+def test_view_that_compares_a_dropped_column_is_stale(namespace):
+    namespace.create_view("SELECT 'Oslo', destination FROM (SELECT DISTINCT * FROM changed) c")
+    drop_column(namespace.changed)
+    with pytest.raises(psycopg.Error, match=STALE_MESSAGE):
+        namespace.read_view()
 
 
 def test_view_without_a_timestamp_has_the_time_of_its_file(namespace):
@@ -226,12 +274,39 @@ def test_view_ignores_the_first_schema_of_a_recreated_table(namespace, commit_co
     assert namespace.read_view() == EXPECTED_ROWS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-67: the schema is lost")
-def test_view_keeps_its_rows_after_its_table_is_recreated_in_another_order(namespace):
-    namespace.create_view(UNION)
-    rows, name = ROWS.select(["destination", "origin"]), namespace.changed.name()
-    namespace.catalog.drop_table(name)
-    namespace.catalog.create_table(name, rows.schema).append(rows)
+@pytest.mark.parametrize(
+    "sql",
+    [
+        UNION,
+        "SELECT a, b FROM changed c (a, b)",
+        "WITH c (a, b) AS (SELECT * FROM changed) SELECT a, b FROM c",
+        "SELECT origin, destination FROM (SELECT * FROM changed ORDER BY 1 LIMIT 1) c",
+        "SELECT * FROM fixed WHERE (origin, destination) IN (SELECT * FROM changed)",
+        "SELECT a, b FROM fixed f (a, b) WHERE EXISTS (SELECT 1 FROM changed WHERE origin = a)",
+    ],
+)
+def test_only_a_stored_binding_survives_the_recreation_of_a_table(namespace, sql):
+    namespace.create_view(sql)
+    namespace.create_view(sql, name="unread")
+    assert namespace.read_view() == EXPECTED_ROWS
+    recreate_table(namespace.changed)
+    assert namespace.read_view() == EXPECTED_ROWS
+    with pytest.raises(psycopg.Error, match=UNKNOWN_MESSAGE):
+        namespace.read_view("unread")
+
+
+@pytest.mark.parametrize("dialect", DIALECTS)
+def test_name_that_a_recreated_table_lacks_does_not_bind_to_an_outer_table(namespace, dialect):
+    namespace.create_view(SUBQUERY, dialect)
+    recreate_table(namespace.changed, ["destination"])
+    with pytest.raises(psycopg.Error, match=UNKNOWN_MESSAGE):
+        namespace.read_view()
+
+
+@pytest.mark.parametrize("dialect", DIALECTS)
+def test_view_that_uses_only_names_reads_a_recreated_table(namespace, dialect):
+    namespace.create_view("SELECT DISTINCT * FROM changed WHERE origin > ''", dialect)
+    recreate_table(namespace.changed)
     assert namespace.read_view() == EXPECTED_ROWS
 
 
@@ -242,7 +317,6 @@ def test_whole_row_reference_depends_on_no_column(namespace, change_schema):
     assert namespace.read_view() == [("Rome", "1")]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-67: it has a whole row")
 def test_wildcard_beside_a_whole_row_reference_keeps_its_order(namespace):
     namespace.create_view(f"{UNION} WHERE to_jsonb(changed) IS NOT NULL")
     move_column(namespace.changed)
@@ -255,11 +329,11 @@ def test_whole_row_reference_has_added_columns(namespace):
     assert ("Oslo", "new") in namespace.read_view()
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.lookup("42000"), reason="PROM-86")
 def test_view_is_readable_after_snapshot_expiry(namespace):
     table = namespace.changed
     add_column(table)
     namespace.create_view("SELECT origin, destination FROM (SELECT DISTINCT * FROM changed) c")
+    assert namespace.read_view() == EXPECTED_ROWS * 2
     expired_ids = [snapshot.snapshot_id for snapshot in table.snapshots()]
     table.append(ROWS)
     table.maintenance.expire_snapshots().by_ids(expired_ids).commit()
@@ -275,12 +349,9 @@ def test_view_is_readable_after_snapshot_expiry(namespace):
             "SELECT max(origin) OVER (PARTITION BY origin) a,"
             " max(destination) OVER (PARTITION BY destination) b FROM changed",
         ),
-        pytest.param(
+        (
             drop_column,
             "SELECT 'Oslo' origin, destination FROM (SELECT DISTINCT * FROM changed) c",
-            marks=pytest.mark.xfail(
-                strict=True, raises=psycopg.errors.lookup("42000"), reason="PROM-87"
-            ),
         ),
     ],
 )

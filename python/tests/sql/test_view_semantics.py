@@ -14,7 +14,7 @@ import pytest
 from pyiceberg.catalog.sql import SqlCatalog
 
 from shoal_check.cluster import run_cluster
-from support.iceberg_views import create_view_metadata, register_view
+from shoal_tpch.views import create_view_metadata, register_view
 
 ROW = {
     "id": pa.array([7], pa.int32()),

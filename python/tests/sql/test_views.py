@@ -15,7 +15,7 @@ from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.transforms import DayTransform
 from pyiceberg.types import StringType
 
-from support.iceberg_views import create_view_metadata, register_view
+from shoal_tpch.views import create_view_metadata, register_view
 from support.nodes import get_metric, run_node
 
 PASSWORD = secrets.token_hex()
@@ -109,6 +109,7 @@ def evolved_table(catalog):
         ("postgresql", "SELECT id FROM orders ORDER BY weight DESC LIMIT 1;", "long", [4]),
         ("trino", "SELECT id FROM iceberg.db.ORDERS ORDER BY weight DESC LIMIT 1", "long", [3]),
         ("trino", "SELECT concat(\"CITY\", '!') FROM orders WHERE id = 4", "string", [None]),
+        ("trino", "SELECT id FROM orders WHERE origin IS NULL", "long", [4]),
         ("trino", "SELECT trim(city) FROM orders WHERE id = 3", "string", ["Lima"]),
         ("trino", 'SELECT sum(id) / "count"(*) * 10 FROM orders', "long", [20]),
         ("trino", "SELECT avg(price) * 100 FROM orders WHERE id < 3", "decimal(19,2)", [13]),
@@ -179,7 +180,6 @@ def test_view_has_the_meaning_of_its_dialect(
         ("trino", "hour(at AT TIME ZONE '+08:00')", "AT TIME ZONE"),
         ("trino", "price / 3", "/ with numeric"),
         ("trino", "CAST(weight AS varchar)", "CAST with double precision and text"),
-        ("trino", "origin IS NULL", "IS NULL"),
         ("trino", r"city LIKE 'a\_'", "LIKE"),
         ("trino", "TRY_CAST(city AS integer)", "TRY_CAST"),
         ("trino", "replace(city, '', 'x')", "replace"),

@@ -114,6 +114,8 @@ pub(crate) struct TableMetadata {
     pub(super) format_version: u32,
     /// A hash of the table's UUID. A table that replaces a dropped one may reuse all of its URLs.
     pub table_id: u64,
+    /// The hash of only the UUID, which the stored bindings of views contain.
+    pub uuid_hash: u64,
     /// The name under which a catalog may vend credentials for the table.
     pub table_name: Option<Arc<str>>,
     /// The table's location and `write.data.path`.
@@ -184,6 +186,7 @@ impl TableMetadata {
         Ok(Self {
             url: url.to_owned(),
             format_version: document.format_version,
+            uuid_hash: xxh3_64(document.table_uuid.as_deref().unwrap_or_default().as_bytes()),
             table_id: xxh3_64(document.table_uuid.unwrap_or_default().as_bytes()),
             table_name: None,
             directories: document.location.into_iter().chain(data_path.map(String::from)).collect(),

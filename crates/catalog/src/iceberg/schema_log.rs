@@ -25,6 +25,7 @@ impl MemorySize for SchemaIds {
 
 impl ManifestCache {
     /// Returns the schemas that may have been current at `millis`, or all if that is `None`.
+    /// There is none if the table was created later.
     pub(crate) async fn list_schemas_at(
         &self,
         metadata: &Arc<TableMetadata>,
@@ -64,10 +65,10 @@ impl ManifestCache {
             if oldest.last_updated_ms <= millis {
                 return Ok(Arc::new(SchemaIds(vec![oldest.current_schema_id])));
             }
-            // This is the table's first file, so none of its schemas existed at `millis`.
-            if oldest.metadata_log.is_empty() {
-                return Ok(Arc::new(SchemaIds(Vec::new())));
-            }
+        }
+        // This is the table's first file, so none of its schemas existed at `millis`.
+        if oldest.metadata_log.is_empty() && !oldest.has_snapshot_until(millis) {
+            return Ok(Arc::new(SchemaIds(Vec::new())));
         }
         Ok(Arc::new(SchemaIds(oldest.list_candidate_ids(millis))))
     }
@@ -76,9 +77,11 @@ impl ManifestCache {
 impl TableMetadata {
     /// Without a snapshot up to `millis`, the table may have been created later.
     fn has_known_schema_at(&self, millis: i64) -> bool {
-        let has_earlier_snapshot = self.snapshots.values().any(|it| it.timestamp_ms <= millis);
-        self.schemas.len() == 1
-            || (has_earlier_snapshot && self.list_candidate_ids(millis).len() == 1)
+        self.has_snapshot_until(millis) && self.list_candidate_ids(millis).len() == 1
+    }
+
+    fn has_snapshot_until(&self, millis: i64) -> bool {
+        self.snapshots.values().any(|it| it.timestamp_ms <= millis)
     }
 
     /// Returns the schema IDs from that of the last snapshot up to `millis` to that of the next one.

@@ -3,9 +3,10 @@
 use std::collections::HashMap;
 
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Value, json};
 use shoal_core::Result;
 use shoal_sql::{View, ViewText};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::metadata::parse_document;
 use super::schema::IcebergSchema;
@@ -17,6 +18,7 @@ const QUERY_COLUMNS_PROPERTY: &str = "spark.query-column-names";
 #[derive(Deserialize)]
 #[serde(rename_all = "kebab-case")]
 struct Document {
+    view_uuid: Option<String>,
     format_version: u32,
     current_version_id: i32,
     versions: Vec<Version>,
@@ -55,7 +57,7 @@ enum Representation {
 
 /// Returns the current version in `content`, the metadata file at `url`.
 pub(crate) fn parse_view(url: &str, content: &[u8], max_bytes: u64) -> Result<View> {
-    let Document { format_version, current_version_id, versions, schemas, properties } =
+    let Document { view_uuid, format_version, current_version_id, versions, schemas, properties } =
         parse_document(url, content, max_bytes)?;
     if format_version != 1 {
         return Err(create_unsupported_error(url, format!("view format version {format_version}")));
@@ -82,12 +84,17 @@ pub(crate) fn parse_view(url: &str, content: &[u8], max_bytes: u64) -> Result<Vi
         Representation::Sql { sql, dialect } => Some(ViewText { dialect, sql }),
         Representation::Unknown => None,
     });
+    let texts: Vec<_> = texts.collect();
+    let sql: Vec<_> = texts.iter().map(|text| [&text.dialect, &text.sql]).collect();
+    let identity =
+        json!([view_uuid, current_version_id, created_at_ms, version.default_namespace, sql]);
     let query_columns = properties.as_ref().and_then(|it| it.get(QUERY_COLUMNS_PROPERTY)?.as_str());
     Ok(View {
         schema: schema.query_schema,
         created_at_ms,
         schema_log,
-        texts: texts.collect(),
+        texts,
+        version_hash: xxh3_128(identity.to_string().as_bytes()),
         query_column_names: query_columns.map(|names| names.split(',').map(String::from).collect()),
         default_catalog: version.default_catalog,
         default_namespace: (version.default_namespace)

@@ -9,6 +9,7 @@ use shoal_core::{Result, TableVersion};
 use shoal_pgcatalog::{MetadataSource, TableEntry, TableKind};
 use tokio::time::timeout;
 
+use super::view_bindings::ViewBindings;
 use crate::VirtualTables;
 use crate::forwarding::catalog::{CatalogRequest, CatalogRouter, EncodedSchema};
 
@@ -20,6 +21,7 @@ const NAMESPACE_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) struct Tables {
     pub(crate) catalog: Catalog,
     pub(crate) virtual_tables: VirtualTables,
+    pub(crate) view_bindings: ViewBindings,
     pub(crate) router: CatalogRouter,
 }
 

@@ -3,6 +3,7 @@
 pub(crate) mod limiter;
 pub(crate) mod metadata;
 pub(crate) mod resolver;
+mod view_bindings;
 pub(crate) mod virtual_tables;
 
 use std::collections::BTreeSet;
@@ -14,11 +15,13 @@ use datafusion::datasource::memory::MemorySourceConfig;
 use datafusion::scalar::ScalarValue;
 use shoal_catalog::Catalog;
 use shoal_core::{RequiredGrants, Result, Snapshots};
+use shoal_ledger::Ledger;
 use shoal_pgcatalog::{Backends, QueryLimiter, SystemCatalog};
 use shoal_planner::{SplitOptions, StagedPlan, plan_stages};
 use shoal_server::QueryRequest;
 use shoal_sql::{Description, PlannedQuery, Query, Session, SqlPlanner, convert_error};
 
+use self::view_bindings::ViewBindings;
 use crate::VirtualTables;
 use crate::forwarding::catalog::CatalogRouter;
 use crate::planning::metadata::Tables;
@@ -50,8 +53,10 @@ impl QueryPlanner {
         backends: Arc<Backends>,
         limiter: Arc<dyn QueryLimiter>,
         router: CatalogRouter,
+        ledger: Arc<Ledger>,
     ) -> Self {
-        let tables = Arc::new(Tables { catalog, virtual_tables, router });
+        let view_bindings = ViewBindings::new(ledger);
+        let tables = Arc::new(Tables { catalog, virtual_tables, view_bindings, router });
         Self {
             sql: SqlPlanner::new(),
             system_catalog: SystemCatalog::new(tables.clone(), backends, limiter),

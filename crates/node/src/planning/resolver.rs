@@ -8,10 +8,11 @@ use async_trait::async_trait;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::TableProvider;
 use datafusion::logical_expr::LogicalPlan;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use shoal_catalog::{CatalogObject, MetadataTableKind, check_field_uses};
+use shoal_catalog::{CatalogObject, MetadataTableKind, TableVersions, check_field_uses};
 use shoal_core::{Error, ErrorKind, Result, Snapshots, TableVersion};
-use shoal_sql::{Relation, Session, TableName, TableResolver};
+use shoal_sql::{Relation, Session, TableName, TableResolver, ViewBinding};
 use tokio::sync::OnceCell;
 
 use crate::planning::metadata::Tables;
@@ -63,6 +64,13 @@ impl<'a> SnapshotRecorder<'a> {
         let object = lookup.get_or_try_init(pin_object).await?;
         self.names.lock().insert(key);
         Ok(object.clone())
+    }
+
+    fn find_pinned_table(&self, name: &TableName) -> Option<TableVersions> {
+        match self.lookups.lock().get(&(name.namespace.clone(), name.name.clone()))?.get()? {
+            CatalogObject::Table(table) => Some(table.clone()),
+            CatalogObject::View(_) => None,
+        }
     }
 
     /// Returns `None` unless `name` is that of a table that the user may read, with a suffix.
@@ -118,17 +126,27 @@ impl TableResolver for SnapshotRecorder<'_> {
         Ok(relation)
     }
 
+    fn find_evolving_table_id(&self, name: &TableName) -> Option<u64> {
+        self.find_pinned_table(name)?.find_evolving_table_id(&name.version)
+    }
+
     async fn list_schemas_at(
         &self,
         name: &TableName,
         millis: Option<i64>,
     ) -> Result<Vec<SchemaRef>> {
-        let key = (name.namespace.clone(), name.name.clone());
-        let object = self.lookups.lock().get(&key).and_then(|lookup| lookup.get().cloned());
-        match object {
-            Some(CatalogObject::Table(table)) => table.list_schemas_at(&name.version, millis).await,
-            _ => Ok(Vec::new()),
+        match self.find_pinned_table(name) {
+            Some(table) => table.list_schemas_at(millis).await,
+            None => Ok(Vec::new()),
         }
+    }
+
+    async fn get_or_create_binding(
+        &self,
+        version_hash: u128,
+        create: BoxFuture<'_, Result<ViewBinding>>,
+    ) -> Result<Arc<ViewBinding>> {
+        self.tables.view_bindings.get_or_create_binding(version_hash, create).await
     }
 
     fn is_hidden(&self, name: &TableName) -> bool {

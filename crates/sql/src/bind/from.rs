@@ -16,6 +16,7 @@ use shoal_functions::error::wrap_error;
 
 use super::resolution::{get_presence_column, list_visible_columns};
 use super::scope::FromItem;
+use super::views::origins::check_positions;
 use super::{Binder, BoundQuery, OutputColumn, create_invalid_error, wrap_parse_error};
 use crate::dialects::Dialect;
 use crate::optimize::plans::{
@@ -92,7 +93,7 @@ impl Binder<'_> {
                 let join = grow_stack(|| self.bind_joins(table_with_joins))?;
                 return alias.iter().try_fold(join, rename_join);
             }
-            _ => return self.bind_function_factor(factor),
+            _ => return self.translate_function_factor(factor),
         };
         if let Some(sample) = sample {
             let condition = random().lt(lit(parse_percentage(sample)? / 100.0));
@@ -163,6 +164,7 @@ pub(super) fn rename_columns(columns: &mut [OutputColumn], alias: &TableAlias) -
             alias.columns.len()
         )));
     }
+    check_positions(&columns[..alias.columns.len()])?;
     for (column, definition) in columns.iter_mut().zip(&alias.columns) {
         column.name = fold_identifier(&definition.name);
     }

@@ -11,6 +11,7 @@ use shoal_functions::error::wrap_error;
 use super::from::BoundRelation;
 use super::resolution::list_visible_columns;
 use super::scope::FromItem;
+use super::views::origins::check_column_set;
 use super::{Binder, OutputColumn, create_invalid_error};
 use crate::dialects::Dialect;
 use crate::optimize::plans::create_join;
@@ -118,6 +119,7 @@ impl Binder<'_> {
         let (names, alias) = match constraint {
             JoinConstraint::Using(list) => split_using_list(list),
             _ => {
+                [&left, &right].into_iter().try_for_each(|it| check_column_set(it))?;
                 let is_common =
                     |name: &String| right.iter().any(|it| self.is_same_name(&it.name, name));
                 (left.iter().map(|it| it.name.clone()).filter(is_common).collect(), None)

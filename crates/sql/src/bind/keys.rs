@@ -11,6 +11,7 @@ use datafusion::sql::sqlparser::ast;
 use shoal_functions::volatile::NUMBERED_CALL;
 
 use super::scope::Clause;
+use super::views::origins::check_positions;
 use super::{Binder, OutputColumn, create_invalid_error};
 use crate::optimize::plans::get_subquery_mut;
 use crate::syntax::{fold_identifier, fold_object_name};
@@ -55,6 +56,7 @@ impl Binder<'_> {
                         "{clause} position {text} is not in the select list"
                     ))
                 })?;
+                check_positions(&outputs[..position])?;
                 index = Some(position - 1);
             }
             _ => {}

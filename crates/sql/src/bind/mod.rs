@@ -7,6 +7,7 @@
 mod calls;
 mod columns;
 mod ctes;
+mod dialect;
 mod expression;
 mod from;
 mod grouping;
@@ -38,6 +39,7 @@ use shoal_functions::error::wrap_error;
 pub(crate) use self::calls::CallKind;
 use self::columns::Namespace;
 use self::ctes::Ctes;
+use self::dialect::PendingOperands;
 pub(crate) use self::query::BoundQuery;
 pub(crate) use self::scope::OutputColumn;
 use self::scope::{Clause, Scope};
@@ -63,6 +65,9 @@ pub(crate) struct Binder<'a> {
     cte_ids: Vec<(LogicalPlan, MaterializedCteId)>,
     namespace: Namespace,
     volatile_call_count: u64,
+    /// The number of references to views that have been expanded.
+    view_count: usize,
+    pending_operands: PendingOperands,
     /// The arguments of the function whose SQL definition is being bound.
     template_arguments: Option<Vec<Bound>>,
 }
@@ -79,6 +84,8 @@ impl<'a> Binder<'a> {
             cte_ids: Vec::new(),
             namespace,
             volatile_call_count: 0,
+            view_count: 0,
+            pending_operands: PendingOperands::default(),
             template_arguments: None,
         }
     }
@@ -92,32 +99,24 @@ impl<'a> Binder<'a> {
         Ok(BoundQuery { plan: project_volatile_calls(plan, "volatile")?, columns })
     }
 
-    /// Binds `query`, which is in another text and so sees no enclosing query.
-    #[allow(dead_code)]
-    pub(crate) fn bind_isolated(
-        &mut self,
-        sources: &'a TableSources,
-        dialect: Dialect,
-        query: &ast::Query,
-    ) -> Result<BoundQuery> {
-        self.run_isolated(sources, dialect, |binder| binder.bind_query(query))
-    }
-
+    /// Calls `bind` for another text, which sees no enclosing query.
     fn run_isolated<T>(
         &mut self,
         sources: &'a TableSources,
         dialect: Dialect,
-        bind: impl FnOnce(&mut Self) -> T,
-    ) -> T {
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let outer_dialect = self.typer.dialect;
+        self.typer.set_dialect(dialect)?;
         let root = Scope::new(Clause::Constant, self.namespace.create_namer());
         let saved = (
             mem::replace(&mut self.sources, sources),
-            mem::replace(&mut self.typer.dialect, dialect),
             mem::replace(&mut self.scopes, vec![root]),
             mem::take(&mut self.ctes),
         );
         let result = bind(self);
-        (self.sources, self.typer.dialect, self.scopes, self.ctes) = saved;
+        (self.sources, self.scopes, self.ctes) = saved;
+        self.typer.set_dialect(outer_dialect)?;
         result
     }
 }

@@ -17,6 +17,7 @@ use super::ctes::{Cte, CteSource};
 use super::from::rename_columns;
 use super::query::Consumer;
 use super::set_operations::check_column_counts;
+use super::views::origins::check_column_pairs;
 use super::{Binder, BoundQuery, create_invalid_error};
 use crate::optimize::plans::{any_operator, rename_columns as project_as};
 use crate::types::keys::get_equality_key;
@@ -89,6 +90,7 @@ impl Binder<'_> {
 
         let second = self.bind_body(second, Consumer::SetOperation)?;
         check_column_counts(&first, &second, "UNION")?;
+        check_column_pairs(&first.columns, &second.columns)?;
         check_recursive_term(&second.plan, &scan)?;
         let exprs = first.columns.iter().zip(second.list_values()).map(|(column, value)| {
             let (expected, actual) = (&column.value.sql_type, &value.sql_type);

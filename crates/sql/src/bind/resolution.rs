@@ -10,6 +10,7 @@ use shoal_functions::error::wrap_error;
 use shoal_functions::field_names::make_names_unique;
 
 use super::scope::{Clause, FromItem};
+use super::views::origins::{check_column_set, check_positions};
 use super::{Binder, OutputColumn, create_invalid_error};
 use crate::dialects::Dialect;
 use crate::syntax::{fold_identifier, fold_object_name};
@@ -79,7 +80,10 @@ impl Binder<'_> {
             let mut items = scope.items.iter().filter(|item| self.is_item_named(item, qualifier));
             let columns = items.clone().flat_map(|item| &item.columns);
             match columns.filter(|it| self.is_same_name(&it.name, name)).at_most_one() {
-                Ok(Some(column)) => return Ok(Some((level, &column.value))),
+                Ok(Some(column)) => {
+                    self.check_original_name(column, level, !qualifier.is_empty())?;
+                    return Ok(Some((level, &column.value)));
+                }
                 Ok(None) => {}
                 Err(_) => {
                     let name = qualifier.iter().map(String::as_str).chain([name]).join(".");
@@ -200,7 +204,9 @@ impl Binder<'_> {
         &mut self,
         name: &ObjectName,
     ) -> Result<Vec<(String, Bound)>> {
-        Ok(self.list_item_columns(name)?.into_iter().map(|it| (it.name, it.value)).collect())
+        let columns = self.list_item_columns(name)?;
+        check_positions(&columns).and(check_column_set(&columns))?;
+        Ok(columns.into_iter().map(|it| (it.name, it.value)).collect())
     }
 
     /// Binds `<name>.*` as one value.
@@ -210,6 +216,9 @@ impl Binder<'_> {
     }
 
     fn create_whole_row(&mut self, level: usize, item: FromItem) -> Result<Bound> {
+        if item.row.is_none() {
+            check_column_set(&item.columns)?;
+        }
         let mut names = item.columns.iter().map(|it| it.name.clone()).collect_vec();
         make_names_unique(&mut names);
         let fields = names.into_iter().zip(item.columns.into_iter().map(|it| it.value));

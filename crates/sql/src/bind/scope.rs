@@ -12,6 +12,7 @@ use shoal_functions::field_names::get_field_name;
 
 use super::Binder;
 use super::columns::ColumnNamer;
+use super::views::origins::ColumnOrigin;
 use crate::optimize::plans::{any_expression, any_node, any_operator, get_subquery};
 use crate::types::{Bound, has_no_names};
 
@@ -22,7 +23,7 @@ pub(crate) struct OutputColumn {
     pub(crate) value: Bound,
     /// Identifies the table's column that only wildcards have passed on as this one.
     #[allow(dead_code)]
-    pub(crate) origin: Option<usize>,
+    pub(crate) origin: Option<ColumnOrigin>,
 }
 
 impl OutputColumn {

@@ -16,6 +16,7 @@ use super::ordering::{Ordering, SortedQuery};
 use super::query::Consumer;
 use super::resolution::list_visible_columns;
 use super::scope::Clause;
+use super::views::origins::check_column_set;
 use super::{Binder, OutputColumn, create_invalid_error};
 use crate::optimize::plans::add_filter;
 use crate::syntax::get_item_name;
@@ -49,6 +50,9 @@ impl Binder<'_> {
             let mut ordering = binder.bind_order_by(order_by, &mut targets)?;
             let group_by = binder.bind_group_by(&select.group_by, &mut targets)?;
             binder.bind_distinct(select.distinct.as_ref(), &mut ordering, &mut targets)?;
+            if select.distinct == Some(ast::Distinct::Distinct) {
+                check_column_set(&targets.columns)?;
+            }
 
             let input = binder.add_presence_columns(input)?;
             let input = add_filter(input, condition.map(remove_spellings))?;

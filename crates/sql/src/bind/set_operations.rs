@@ -10,6 +10,7 @@ use itertools::Itertools;
 use shoal_core::ErrorKind;
 use shoal_functions::error::wrap_error;
 
+use super::views::origins::{check_column_pairs, check_column_set};
 use super::{Binder, BoundQuery, OutputColumn, create_invalid_error};
 use crate::optimize::plans::add_window;
 use crate::types::keys::{get_equality_key, get_sort_key};
@@ -28,9 +29,14 @@ impl Binder<'_> {
                 return Err(create_unsupported_error(format!("{operator} {quantifier}")));
             }
             align_by_name(&mut operands)?;
+        } else {
+            check_column_pairs(&operands[0].columns, &operands[1].columns)?;
         }
         let operands = self.unify_operands(operands, &operator.to_string())?;
         let is_all = matches!(quantifier, All | AllByName);
+        if operator != SetOperator::Union || !is_all {
+            operands.iter().try_for_each(|it| check_column_set(&it.columns))?;
+        }
         match operator {
             SetOperator::Union if is_all => create_union(operands),
             SetOperator::Union => self.remove_duplicates(create_union(operands)?),

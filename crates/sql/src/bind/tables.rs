@@ -7,8 +7,9 @@ use datafusion::sql::sqlparser::ast::TableAlias;
 use shoal_core::{ErrorKind, TableVersion};
 use shoal_functions::error::wrap_error;
 
-use super::from::BoundRelation;
+use super::from::{BoundRelation, rename_columns};
 use super::{Binder, BoundQuery, OutputColumn};
+use crate::syntax::fold_identifier;
 use crate::tables::{TableMention, VersionClause};
 use crate::types::{Bound, Kind, SqlType, create_timestamptz_type, raise_deferred_errors};
 
@@ -26,11 +27,19 @@ impl Binder<'_> {
         // The table is already pinned. This decides the types of the clause's parameters.
         mention.version.as_ref().map(|clause| self.bind_version(clause)).transpose()?;
         let query = self.bind_catalog_relation(&mention.reference)?;
-        let mut relation = self.create_relation(query, Some(&mention.name), alias)?;
-        if alias.is_none() {
+        let name = alias.map_or_else(|| mention.name.clone(), |alias| fold_identifier(&alias.name));
+        let mut relation = self.create_relation(query, Some(&name), None)?;
+        let item = &mut relation.items[0];
+        if let Some(mapping) = self.sources.mappings.get(&mention.reference) {
+            self.restore_original_columns(item, mapping)?;
+        }
+        if let Some(alias) = alias {
+            item.row.take_if(|_| !alias.columns.is_empty());
+            rename_columns(&mut item.columns, alias)?;
+        } else {
             let namespace =
                 mention.namespace.as_ref().or(self.sources.namespaces.get(&mention.name));
-            relation.items[0].namespace = namespace.cloned();
+            item.namespace = namespace.cloned();
         }
         Ok(relation)
     }

@@ -64,9 +64,6 @@ impl Binder {
         {
             return Ok(lit(ScalarValue::try_from(target)?));
         }
-        if let Some(converted) = self.convert_in_dialect(&operand, target) {
-            return converted;
-        }
         let wide_text =
             get_wide_text(&operand.expr).filter(|_| target.is_floating() || target.is_string());
         if let Some(text) = operand.get_text().or(wide_text) {

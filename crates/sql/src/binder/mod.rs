@@ -12,7 +12,6 @@ mod arrays;
 mod builtins;
 mod clauses;
 mod comparisons;
-mod computed_columns;
 mod conversions;
 mod datetime;
 mod decimal_origins;
@@ -20,8 +19,6 @@ mod decimal_scales;
 mod decimals;
 mod deferred_errors;
 mod exact_scales;
-mod foreign;
-mod foreign_conversions;
 mod functions;
 mod joins;
 mod json;
@@ -45,7 +42,6 @@ mod try_call;
 mod try_cast;
 mod types;
 mod unnest;
-mod views;
 mod wide_parameters;
 mod windows;
 
@@ -74,14 +70,12 @@ use self::conversions::name_cast;
 pub(crate) use self::decimals::adapt_inexact_results;
 use self::decimals::declare_scale;
 pub(crate) use self::deferred_errors::raise_deferred_errors;
-pub(crate) use self::foreign::ForeignBinder;
 pub(crate) use self::functions::find_function;
 pub(crate) use self::joins::expose_join_keys;
 use self::json_columns::JsonColumns;
 pub(crate) use self::json_scopes::JsonScopePlanner;
 pub(crate) use self::keys::extract_key;
 use self::types::Operand;
-pub(crate) use self::views::{FIELD_ID_KEY, create_stale_error};
 use self::wide_parameters::{is_wide_parameter, narrow_for_cast};
 use crate::Session;
 use crate::context::get_shared_state;
@@ -90,6 +84,7 @@ use crate::kernels::bytes::UUID;
 use crate::kernels::datetime::parse_zone;
 use crate::session::TimeZone;
 use crate::syntax::ForeignDialect;
+use crate::types::FIELD_ID_KEY;
 use shoal_functions::deadline::check_deadline;
 
 /// The names by which a normalised syntax tree hands a construct to the binder.
@@ -230,7 +225,7 @@ pub(crate) mod markers {
 /// Binds one query.
 #[derive(Debug)]
 pub(crate) struct Binder {
-    session: Session,
+    pub(crate) session: Session,
     zone: TimeZone,
     now_micros: i64,
     /// The dialect of the view that is being bound, unless it is Shoal's.

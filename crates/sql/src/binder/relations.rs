@@ -33,7 +33,6 @@ use super::types::{
     create_timestamptz_type, find_common_type, normalize_type,
 };
 use super::unnest::{expand_structs, resolve_element_column};
-use super::views::FIELD_ID_KEY;
 use super::{Binder, create_signature_error, evaluate_constant, markers, raise_deferred_errors};
 use crate::error::wrap_error;
 use crate::kernels::IDENTITY;
@@ -42,6 +41,7 @@ use crate::optimize::plans::grow_stack;
 use crate::optimize::plans::has_subquery;
 use crate::syntax::{get_alias, is_natural_join, make_names_unique, take_using_alias};
 use crate::tables::VersionClause;
+use crate::types::FIELD_ID_KEY;
 use shoal_functions::deadline::check_deadline;
 
 impl RelationPlanner for Binder {

@@ -11,9 +11,9 @@ use shoal_core::ErrorKind;
 
 use super::parameters::find_inferred_index;
 use super::types::{Category, Operand, format_type};
-use super::views::FIELD_ID_KEY;
 use super::{Binder, is_constant};
 use crate::error::wrap_error;
+use crate::types::FIELD_ID_KEY;
 
 impl Binder {
     /// Fails with `kind` if `operands` or their elements have both a number and text that is not a constant.

@@ -18,7 +18,6 @@ mod escapes;
 mod expansion;
 mod field_names;
 mod fixed_text;
-mod foreign;
 mod full_join_keys;
 mod grammar;
 mod grouping;
@@ -54,7 +53,6 @@ mod time_travel;
 mod tokens;
 mod tree_size;
 mod untyped;
-mod view_wildcards;
 mod views;
 mod volatile;
 mod whole_rows;
@@ -77,7 +75,6 @@ pub(crate) use self::column_names::make_names_unique;
 pub use self::column_names::{get_field_name, get_item_name};
 pub use self::commands::quote_identifier;
 pub(crate) use self::ctes::{is_cte_name, materialize_view_readers};
-pub(crate) use self::foreign::ForeignDialect;
 pub(crate) use self::grouping::is_distinct_marker;
 pub(crate) use self::joins::{is_natural_join, take_using_alias};
 pub(crate) use self::lateral_scopes::is_lateral_scope;
@@ -87,6 +84,7 @@ pub(crate) use self::normalize::normalize_tree;
 pub(crate) use self::relations::get_alias;
 pub(crate) use self::rows::{ROW_OPERATORS, expand_field_comparisons};
 pub(crate) use self::scalars::mark_json_expressions;
+pub(crate) use self::time_travel::states_zone;
 pub(crate) use self::tokens::split_using_list;
 pub(crate) use self::untyped::reorder_clauses;
 pub(crate) use self::views::parse_view_query;
@@ -94,6 +92,7 @@ pub(crate) use self::{
     long_lists::get_packed_list, macros::parse_definition, normalize::COLLATIONS,
     windows::get_exclusion,
 };
+pub(crate) use crate::dialects::Dialect as ForeignDialect;
 use crate::statement::{ParsedQuery, Query, Statement};
 use crate::tables::VersionClause;
 
@@ -200,7 +199,7 @@ fn normalize_query(
     size: &limits::TreeSize,
     dialect: Option<ForeignDialect>,
 ) -> Result<Query> {
-    if dialect.is_none() {
+    if dialect.is_none_or(|it| it == ForeignDialect::Postgres) {
         grammar::check_grammar(&tree)?;
         outer_clauses::merge_outer_clauses(&mut tree);
     }
@@ -209,7 +208,7 @@ fn normalize_query(
         catalog_queries::adapt_fixed_text(&mut tree)?;
     }
     let (mut tables, mut column_names) = (Vec::new(), HashMap::new());
-    if !is_catalog_query && crate::bind::is_enabled() {
+    if !is_catalog_query && (dialect.is_some() || crate::bind::is_enabled()) {
         tables = collect_mentions(&tree)?;
     } else if !is_catalog_query {
         check_calls(&tree)?;
@@ -232,9 +231,6 @@ fn normalize_query(
             equal_keys::match_sort_keys(select, order_by);
             equal_keys::match_group_keys(select, order_by);
             grouping::flatten_grouping(select)?;
-            if dialect == Some(ForeignDialect::Spark) {
-                foreign::mark_lateral_aliases(select);
-            }
             Ok(())
         })?;
         fixed_text::check_padding(&tree)?;

@@ -94,7 +94,7 @@ pub(super) fn keep_stated_zones(operand: &mut Expr) {
 }
 
 /// Returns whether anything follows the date and the time of the timestamp `text`.
-fn states_zone(text: &str) -> bool {
+pub(crate) fn states_zone(text: &str) -> bool {
     let time = text.trim().split_once([' ', 'T', 't']).map_or("", |(_, time)| time);
     time.contains(|character| !matches!(character, '0'..='9' | ':' | '.' | ' '))
 }

@@ -108,6 +108,7 @@ pub(super) fn mark_whole_rows(select: &mut Select, source_count: &mut usize) {
 }
 
 /// Returns whether the normalised `tree` has an expression that may be a whole row.
+#[expect(dead_code)]
 pub(super) fn has_whole_row(tree: &Query) -> bool {
     let is_marker = |name: Vec<String>| name == [markers::ROW] || name == [markers::LATERAL_ROW];
     let search = visit_expressions(tree, |expr| match expr {

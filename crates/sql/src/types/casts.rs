@@ -41,6 +41,8 @@ impl Typer {
             return ScalarValue::try_from(target).map(lit);
         } else if value.get_type().is_null() {
             return Ok(cast(value.expr, target.clone()));
+        } else if let Some(converted) = self.convert_in_dialect(&value, target) {
+            return converted;
         }
         let (source, zone) = (value.sql_type.normalize(), self.get_zone_literal());
         let value = if source.data_type == *value.get_type() {

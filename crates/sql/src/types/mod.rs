@@ -14,6 +14,7 @@ mod common_type;
 mod comparisons;
 mod conditionals;
 mod datetime;
+mod dialect_casts;
 mod function_table;
 mod json;
 pub(crate) mod keys;
@@ -42,11 +43,13 @@ pub(crate) use self::aggregate_call::{AggregateCall, SortKey};
 pub(crate) use self::arrays::refuse_dimensions;
 pub(crate) use self::bound::*;
 pub(crate) use self::comparisons::join_tests;
+pub(crate) use self::dialect_casts::allow_any_zone;
 pub use self::function_table::Reference;
 pub(crate) use self::function_table::{Definition, Function, list_overloads};
 pub(crate) use self::literals::is_constant;
 pub(crate) use self::numeric::NUMERIC;
 use self::parameters::Parameters;
+pub(crate) use self::rows::check_field_names;
 pub(crate) use self::signatures::{Resolution, are_partition_values};
 pub(crate) use self::sql_type::*;
 pub(crate) use self::try_cast::raise_deferred_errors;
@@ -93,8 +96,20 @@ impl Typer {
         })
     }
 
-    /// Returns the session's time zone as a kernel's argument.
+    /// Selects `dialect`, and the time zone in which it computes.
+    pub(crate) fn set_dialect(&mut self, dialect: Dialect) -> Result<()> {
+        self.dialect = dialect;
+        self.zone = parse_zone(self.get_zone_name())?;
+        Ok(())
+    }
+
+    /// Trino computes in the zone of each value, which for an Iceberg column is UTC.
+    fn get_zone_name(&self) -> &str {
+        if self.dialect == Dialect::Trino { "UTC" } else { self.session.get_value("TimeZone") }
+    }
+
+    /// Returns the time zone as a kernel's argument.
     pub(crate) fn get_zone_literal(&self) -> Expr {
-        lit(self.session.get_value("TimeZone"))
+        lit(self.get_zone_name())
     }
 }

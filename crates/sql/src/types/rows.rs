@@ -207,7 +207,7 @@ pub(super) fn remove_field_names(row: Bound, target: &DataType) -> Result<Bound>
 
 /// Refuses to convert between structs whose fields have other names, at any depth. DataFusion would
 /// match them by name and fill in NULL. In PostgreSQL each row keeps its names, which a column can't.
-pub(super) fn check_field_names(source: &DataType, target: &DataType) -> Result<()> {
+pub(crate) fn check_field_names(source: &DataType, target: &DataType) -> Result<()> {
     match (source, target) {
         (DataType::Struct(sources), DataType::Struct(targets)) => {
             let [left, right] =

@@ -18,6 +18,7 @@ use shoal_functions::deadline::check_deadline;
 use shoal_functions::error::wrap_error;
 
 use super::Binder;
+use crate::dialects::Dialect;
 use crate::syntax::{COLLATIONS, fold_object_name};
 use crate::types::{Bound, Kind, SqlType, create_unsupported_error, get_element_name};
 
@@ -29,13 +30,21 @@ impl Binder<'_> {
         if self.template_arguments.is_some() {
             return self.bind_standard_expr(expr);
         }
-        let value = self.bind_standard_expr(expr)?;
+        let value = match self.typer.dialect {
+            Dialect::Postgres => self.bind_standard_expr(expr)?,
+            Dialect::Trino | Dialect::Spark => self.bind_dialect_expr(expr)?,
+        };
         Ok(self.attach_spelling(expr, value))
     }
 
     /// Binds `expr`, which must be a boolean. `construct` names its use in errors.
     pub(crate) fn bind_condition(&mut self, expr: &Syntax, construct: &str) -> Result<Expr> {
-        let value = self.bind_expr(expr)?;
+        // `IS` distinguishes NULL from false, and so may the construct around an `OR`.
+        let value = if matches!(construct, "IS" | "OR") {
+            self.bind_expr(expr)?
+        } else {
+            self.bind_filter_operand(expr)?
+        };
         self.expect_boolean(value, construct)
     }
 

@@ -13,6 +13,7 @@ use shoal_functions::lists::parse_comparison;
 
 use super::functions::{get_function_name, list_arguments};
 use super::{negate_if, skip_parentheses};
+use crate::bind::views::origins::check_positions;
 use crate::bind::{Binder, BoundQuery};
 use crate::syntax::get_packed_list;
 use crate::types::{Bound, call_function, create_unsupported_error, join_tests};
@@ -234,6 +235,7 @@ impl Binder<'_> {
         value_count: usize,
     ) -> Result<BoundQuery> {
         let query = self.bind_subquery(query)?;
+        check_positions(&query.columns)?;
         if query.columns.len() != value_count || value_count == 0 {
             let message = format!(
                 "cannot compare {value_count} values with a subquery of {} columns",

@@ -1,19 +1,18 @@
 //! Views: stored queries, which are planned in place of their names.
 
-use std::collections::{BTreeMap, HashSet};
+pub(crate) mod binding;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use datafusion::common::TableReference;
 use shoal_core::{Error, ErrorKind, Result};
 
-use crate::syntax::{ForeignDialect, parse_view_query};
+use crate::dialects::Dialect;
+use crate::syntax::parse_view_query;
 use crate::tables::TableSources;
-use crate::view_evolution::SchemaMapping;
 use crate::{Query, TableName};
-
-/// The dialects whose text runs as it is.
-const NATIVE_DIALECTS: [&str; 3] = ["shoal", "postgresql", "postgres"];
 
 /// The most views in one query. A view counts at each reference, also within other views.
 const MAX_VIEW_COUNT: usize = 256;
@@ -22,6 +21,8 @@ const MAX_VIEW_DEPTH: usize = 32;
 /// The definition of a view.
 #[derive(Clone, Debug)]
 pub struct View {
+    /// Identifies this version of this view, and so its stored binding.
+    pub version_hash: u128,
     /// The names and types of its columns.
     pub schema: SchemaRef,
     /// The Unix time at which this version was created, if it is known.
@@ -49,19 +50,18 @@ pub struct ViewText {
 
 impl ViewText {
     fn is_native(&self) -> bool {
-        NATIVE_DIALECTS.iter().any(|name| name.eq_ignore_ascii_case(&self.dialect))
+        Dialect::find_by_name(&self.dialect) == Some(Dialect::Postgres)
     }
 
     fn parse_query(&self) -> Result<ViewQuery> {
-        if self.is_native() {
-            return parse_view_query(&self.sql, None);
-        }
-        let dialect = ForeignDialect::find_by_name(&self.dialect).ok_or_else(|| {
+        let dialect = Dialect::find_by_name(&self.dialect).ok_or_else(|| {
             let message = format!("the dialect {:?} is not supported", self.dialect);
             Error::new(ErrorKind::Unsupported, message)
         })?;
-        parse_view_query(&self.sql, Some(dialect)).map_err(|error| match error.kind {
-            ErrorKind::Syntax => dialect.create_refusal(format!("its syntax ({error})")),
+        parse_view_query(&self.sql, dialect).map_err(|error| match error.kind {
+            ErrorKind::Syntax if !self.is_native() => {
+                dialect.create_refusal(format!("its syntax ({error})"))
+            }
             _ => error,
         })
     }
@@ -72,6 +72,16 @@ impl View {
     pub fn list_preferred_texts(&self) -> impl Iterator<Item = &ViewText> {
         let texts = self.texts.iter();
         texts.clone().filter(|text| text.is_native()).chain(texts.filter(|text| !text.is_native()))
+    }
+
+    /// Returns the name that each column of `schema` has in the query.
+    pub(crate) fn list_query_column_names(&self) -> Vec<&str> {
+        let mut recorded_names = self.query_column_names.iter().flatten();
+        self.schema
+            .fields()
+            .iter()
+            .map(|field| recorded_names.next().unwrap_or(field.name()).as_str())
+            .collect()
     }
 
     /// Parses the first text that can be, or returns the error of the first.
@@ -86,14 +96,11 @@ impl View {
 
 pub(crate) struct ViewQuery {
     pub(crate) query: Query,
-    /// `None` for Shoal's own.
-    pub(crate) dialect: Option<ForeignDialect>,
+    pub(crate) dialect: Dialect,
     /// Whether its columns follow those of a table, and so may have moved since its creation.
     pub(crate) has_wildcard: bool,
-    /// Whether it may use a whole row as a value, as in `to_jsonb(t)`.
-    pub(crate) has_whole_row: bool,
-    /// The tables whose whole rows it compares and returns.
-    pub(crate) compared_tables: HashSet<TableReference>,
+    /// For each operand of its outermost set operations, the table whose `*` is its select list, if any.
+    pub(crate) output_tables: Vec<Option<TableReference>>,
 }
 
 /// A view whose tables are pinned.
@@ -102,8 +109,6 @@ pub(crate) struct PinnedView {
     pub(crate) definition: Arc<View>,
     pub(crate) body: ViewQuery,
     pub(crate) sources: TableSources,
-    /// For each source that may have changed, the schemas that it may have had at the view's creation.
-    pub(crate) schema_mappings: BTreeMap<TableReference, Vec<SchemaMapping>>,
 }
 
 /// `depth` is the number of views that enclose the `view_count`th view of a query.
