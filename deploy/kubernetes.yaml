@@ -53,6 +53,7 @@ spec:
             - --memory-limit=28GiB
             - --cache-dir=/var/cache/shoal
             - --disk-cache-limit=100GiB
+            - --spill-limit=80GiB
             - --log-format=json
           env:
             - name: POD_IP

@@ -19,6 +19,6 @@
 The exceptions that `docs/execution.md` lists remain.
 Three of them are expected failures in `python/tests/sql/test_known_query_bugs.py`.
 
-**Still open.** Percentiles, `map_agg` and `histogram` spill many groups, but hold each group's values, as the manual of `e546c42` says (`test_percentile_of_a_group_larger_than_memory_spills`).
-At 512 MiB, two percentiles of 100 groups with 160,000 rows each fail too, because their lists are copied several times while they spill. No fix was tried.
-Under a query limit of 16 MiB, groups of 2.4 MB spill and finish, and groups of 3.2 MB or more fail (`test_percentiles_of_many_large_groups_spill`).
+**Percentiles** held each group's values, and DataFusion copied the lists several times while they spilled: under a limit of 16 MiB, groups of 3.2 MB failed.
+The run after a refusal now sorts the values on disk and keeps those at the required ranks, so a query that fits pays nothing. Its time was not measured.
+`map_agg` and `histogram` collected all rows, and now merge equal keys as they go. A map that is itself larger than the limit still fails. `test_aggregate_spilling.py` covers both.

@@ -66,6 +66,17 @@ impl Runs {
         options: SortOptions,
         includes_nulls: bool,
     ) -> Result<Self> {
+        Self::find_weighted(lists, values, options, includes_nulls, |_| 1)
+    }
+
+    /// As [`Self::find`], but the value at an index adds `get_weight(index)` to the length of its run.
+    pub(super) fn find_weighted(
+        lists: &ListArray,
+        values: &ArrayRef,
+        options: SortOptions,
+        includes_nulls: bool,
+        get_weight: impl Fn(usize) -> i64,
+    ) -> Result<Self> {
         let (keys, nulls) = (create_keys(values)?, values.logical_nulls());
         let compare = make_comparator(&keys, &keys, options)?;
         let is_included =
@@ -87,10 +98,12 @@ impl Runs {
                     check_cancellation()?;
                 }
                 match (start, runs.1.last_mut()) {
-                    (Some(start), Some(length)) if compare(start, index).is_eq() => *length += 1,
+                    (Some(start), Some(length)) if compare(start, index).is_eq() => {
+                        *length += get_weight(index)
+                    }
                     _ => {
                         start = Some(index);
-                        runs.extend([(index as u64, 1)]);
+                        runs.extend([(index as u64, get_weight(index))]);
                     }
                 }
             }
@@ -130,7 +143,7 @@ fn create_entry_fields(key_type: &DataType, value_type: &DataType) -> Vec<Field>
 }
 
 /// A map without entries is NULL.
-fn create_maps(offsets: OffsetBuffer<i32>, columns: [ArrayRef; 2]) -> Result<ArrayRef> {
+pub(super) fn create_maps(offsets: OffsetBuffer<i32>, columns: [ArrayRef; 2]) -> Result<ArrayRef> {
     let fields = create_entry_fields(columns[0].data_type(), columns[1].data_type());
     let entries = StructArray::try_new(fields.clone().into(), columns.into(), None)?;
     let field = Arc::new(Field::new_struct("entries", fields, false));

@@ -29,6 +29,7 @@ mod kernel;
 pub mod lazy_coalesce;
 pub mod like;
 pub mod lists;
+pub mod map_aggregates;
 mod mergeable;
 pub mod moving_frame;
 pub mod nested;

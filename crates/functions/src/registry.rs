@@ -11,9 +11,9 @@ use crate::float_aggregates::replace_float_aggregate;
 use crate::moving_frame::find_moving_variant;
 use crate::{
     IDENTITY, Kernel, buckets, bytes, characters, collections, constructors, datetime, decimal,
-    decimals, fallible, floats, foreign, interval, interval_sums, json, like, lists, nested,
-    nth_element, numeric, ordered_sets, patterns, regex, series, string_agg, strings, text,
-    volatile,
+    decimals, fallible, floats, foreign, interval, interval_sums, json, like, lists,
+    map_aggregates, nested, nth_element, numeric, ordered_sets, patterns, regex, series,
+    string_agg, strings, text, volatile,
 };
 
 const KERNELS: &[Kernel] = &[
@@ -227,6 +227,7 @@ pub fn create_aggregates() -> Vec<Arc<AggregateUDF>> {
     aggregates.iter_mut().for_each(replace_float_aggregate);
     aggregates.extend(aggregates.iter().filter_map(find_moving_variant).collect_vec());
     aggregates.extend(decimals::create_aggregates());
+    aggregates.extend(map_aggregates::create_aggregates());
     aggregates
 }
 

@@ -462,7 +462,7 @@ fn create_executor(
         thread_count: options.thread_count,
         memory_limit_bytes: options.get_query_memory_bytes(),
         spill_directory: options.get_spill_directory(),
-        spill_limit_bytes: None,
+        spill_limit_bytes: Some(options.spill_limit_bytes),
         result_limit_bytes: options.result_limit_bytes,
         limits: options.limits.clone(),
     };

@@ -53,6 +53,8 @@ pub struct NodeOptions {
     pub cache_directory: Option<PathBuf>,
     /// The most table data in `cache_directory`.
     pub disk_cache_bytes: u64,
+    /// The limit on the total size of the spill files.
+    pub spill_limit_bytes: u64,
     /// How long the result of a query that this node accepts stays readable.
     pub result_retention: Duration,
     /// The most that this node's attempts write to the ledger for one query's result.

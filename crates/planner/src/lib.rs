@@ -44,8 +44,8 @@ pub use operators::{
 };
 pub use ordering::{has_order, hide_untrusted_claims};
 pub use reuse::{CacheableScan, IndexedResults, ReusedResults};
-pub use skew::HotKeyCounters;
-pub use split::get_builtin;
+pub use skew::{HotKeyCounters, Percentile, SelectPercentiles};
+pub use split::{PercentileReaders, get_builtin, list_columns};
 pub use stages::StagedPlan;
 
 /// A shared plan node.

@@ -96,6 +96,9 @@ pub(crate) struct NodeArguments {
     /// The most table data in --cache-dir; it never takes over half the free space [default: 10 times --memory-limit]
     #[arg(long, value_name = "SIZE", requires = "cache_dir")]
     disk_cache_limit: Option<ByteSize>,
+    /// The most spilled data of all queries; one query never takes over half the free space [default: 20 times --memory-limit]
+    #[arg(long, value_name = "SIZE")]
+    spill_limit: Option<ByteSize>,
     /// How long the results of the queries that this node accepts stay readable; at least one minute
     #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = humantime::parse_duration)]
     result_retention: Duration,
@@ -175,6 +178,7 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         memory_cache_bytes: arguments.memory_cache_limit.map(|size| size.as_u64()),
         cache_directory: arguments.cache_dir,
         disk_cache_bytes: arguments.disk_cache_limit.unwrap_or(memory_limit * 10_u64).as_u64(),
+        spill_limit_bytes: arguments.spill_limit.unwrap_or(memory_limit * 20_u64).as_u64(),
         result_retention: arguments.result_retention,
         result_storage_limit_bytes: arguments.result_storage_limit.map(|size| size.as_u64()),
         result_limit_bytes: arguments.result_limit.as_u64(),

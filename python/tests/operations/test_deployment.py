@@ -40,11 +40,12 @@ def test_systemd_restarts_a_node_without_a_limit():
     assert unit["Unit"].get("StartLimitIntervalSec") == "0"
 
 
-def test_pod_requests_more_storage_than_its_disk_cache():
+def test_pod_requests_more_storage_than_its_disk_cache_and_spill_files():
     container, flags = read_container()
 
     requested_size = container["resources"]["requests"]["ephemeral-storage"]
-    assert parse_gibibytes(requested_size) > parse_gibibytes(flags["--disk-cache-limit"])
+    limits = [flags["--disk-cache-limit"], flags["--spill-limit"]]
+    assert parse_gibibytes(requested_size) > sum(map(parse_gibibytes, limits))
 
 
 def test_node_starts_with_the_peer_flags_of_an_ipv6_pod(node_command, tmp_path):

@@ -18,7 +18,9 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
 use shoal_core::{InputMode, TestSwitch};
 use shoal_fusion::BuildSide;
-use shoal_planner::{Exchange, Fragment, PlanRef, add_claim_checks, replace_full_sort};
+use shoal_planner::{
+    Exchange, Fragment, OperatorExec, PlanRef, add_claim_checks, replace_full_sort,
+};
 use shoal_scan::TableScanExec;
 use tokio::sync::OnceCell;
 
@@ -28,6 +30,7 @@ use crate::operators::fused::FusedStage;
 use crate::operators::join::SpillingJoin;
 use crate::operators::pacing::{BatchSizes, remove_pacing};
 use crate::operators::shared_join::SharedBuilds;
+use crate::operators::sorted_percentiles::{SortedCells, SortedPercentiles, find_percentiles};
 use crate::window::PartitionedWindow;
 use crate::window::feed::WindowFeed;
 use crate::window::framed::FrameWindow;
@@ -158,6 +161,16 @@ fn copy_plan(
         let probe = copy_plan(children[1], scope, shared_builds, leaves)?;
         let copy = replace_children(plan, vec![Arc::clone(children[0]), probe])?;
         return shared.wrap_join(plan, copy, || copy_build(plan, shared));
+    }
+    // Without `shared_builds`, the query has already been refused memory.
+    if let (LeafScope::Attempt, None) = (scope, shared_builds) {
+        if let Some(readers) = find_percentiles(plan) {
+            let input = copy_plan(readers.plan.children()[0], scope, None, leaves)?;
+            return SortedPercentiles::create_plan(&readers, input);
+        } else if let Some((operator, input)) = SortedCells::from_plan(plan) {
+            let input = copy_plan(input, scope, None, leaves)?;
+            return Ok(OperatorExec::create_plan(operator, vec![input], plan.schema()));
+        }
     }
     let copies = children.iter().map(|child| copy_plan(child, scope, shared_builds, leaves));
     let max_heap_row_count = match (scope, shared_builds) {

@@ -22,6 +22,7 @@ use datafusion::physical_plan::aggregates::{
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use shoal_core::{TestSwitch, check_preemption};
+use shoal_functions::map_aggregates::{FIRST_BY_KEY, SUM_BY_KEY};
 use shoal_fusion::{GroupIndex, create_groups_accumulator, create_list_accumulator};
 use shoal_planner::{BatchStream, OperatorExec, PlanRef, StreamOperator};
 use shoal_vector::has_integer_form;
@@ -65,6 +66,11 @@ fn is_supported(aggregate: &AggregateExec, schema: &SchemaRef) -> bool {
     let dictionary_count = keys.iter().filter(|key| !has_integer_form(key.data_type())).count();
     let has_leading_keys = (group_by.expr().iter().enumerate())
         .all(|(index, (key, _))| key.downcast_ref().map(Column::index) == Some(index));
+    // Without keys, DataFusion's operator neither emits a state early nor releases its memory.
+    let can_shrink = |name: &str| match name {
+        "array_agg" => *aggregate.mode() == AggregateMode::Partial,
+        _ => [FIRST_BY_KEY, SUM_BY_KEY].contains(&name),
+    };
     !TestSwitch::NoFusion.is_enabled()
         && *aggregate.group_clustering_mode() == GroupClusteringMode::None
         && aggregate.limit_options().is_none()
@@ -72,6 +78,7 @@ fn is_supported(aggregate: &AggregateExec, schema: &SchemaRef) -> bool {
         && !keys.iter().any(|key| key.data_type().is_nested())
         && (has_raw_input(aggregate) || has_leading_keys)
         && (dictionary_count < keys.len() && dictionary_count <= MAX_DICTIONARY_COUNT
+            || keys.is_empty() && functions.iter().any(|it| can_shrink(it.fun().name()))
             || functions.iter().any(|function| create_list_accumulator(function).is_some()))
 }
 
@@ -258,22 +265,36 @@ impl Execution {
                 self.emit_groups(AggregateOutputMode::Partial, aggregate.input().schema())?;
             return execute_over(&plan, groups.chain(self.input).boxed(), self.context);
         }
-        let create_phase = |mode, group_by, input| -> Result<PlanRef> {
-            let (functions, filters) = (aggregate.aggr_expr(), aggregate.filter_expr());
-            let (functions, schema) = (functions.to_vec(), aggregate.input_schema());
-            let phase =
-                AggregateExec::try_new(mode, group_by, functions, filters.to_vec(), input, schema);
-            Ok(Arc::new(phase?))
-        };
         let rows = std::mem::replace(&mut self.input, stream::empty().boxed());
         let rows = SingleUse::create_leaf(rows, aggregate.input());
-        let partial = create_phase(AggregateMode::Partial, aggregate.group_expr().clone(), rows)?;
+        let partial = create_phase(aggregate, AggregateMode::Partial, rows)?;
         let states = (self.emit_groups(AggregateOutputMode::Partial, partial.schema())?)
             .chain(partial.execute(0, Arc::clone(&self.context))?);
         let states = SingleUse::create_leaf(states.boxed(), &partial);
-        let merge = create_phase(AggregateMode::Final, aggregate.group_expr().as_final(), states)?;
+        let merge = create_phase(aggregate, AggregateMode::Final, states)?;
         Ok(merge.execute(0, self.context)?.boxed())
     }
+}
+
+/// Returns the phase `mode` of `aggregate` over `input`.
+pub(super) fn create_phase(
+    aggregate: &AggregateExec,
+    mode: AggregateMode,
+    input: PlanRef,
+) -> Result<PlanRef> {
+    let group_by = match mode.input_mode() {
+        AggregateInputMode::Raw => aggregate.group_expr().clone(),
+        AggregateInputMode::Partial => aggregate.group_expr().as_final(),
+    };
+    let (functions, filters) = (aggregate.aggr_expr().to_vec(), aggregate.filter_expr().to_vec());
+    Ok(Arc::new(AggregateExec::try_new(
+        mode,
+        group_by,
+        functions,
+        filters,
+        input,
+        aggregate.input_schema(),
+    )?))
 }
 
 /// Executes the unary `operator` over `rows` instead of its input.

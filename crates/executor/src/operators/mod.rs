@@ -7,5 +7,6 @@ pub(crate) mod join;
 pub(crate) mod pacing;
 pub(crate) mod preemptible;
 pub(crate) mod shared_join;
+pub(crate) mod sorted_percentiles;
 pub(crate) mod spill_files;
 pub(crate) mod spilled_rows;

@@ -110,16 +110,16 @@ impl BatchSizes {
     }
 }
 
+pub(crate) fn is_pacing(plan: &PlanRef) -> bool {
+    plan.is::<OperatorExec<Pace>>()
+}
+
 /// Returns `plan` without the [`Pace`]s between its root and its last leaf.
 pub(crate) fn remove_pacing(plan: &PlanRef) -> Result<PlanRef> {
     let mut children: Vec<_> = plan.children().into_iter().cloned().collect();
     let Some(last) = children.last_mut() else { return Ok(Arc::clone(plan)) };
     *last = remove_pacing(last)?;
-    if plan.is::<OperatorExec<Pace>>() {
-        Ok(children.remove(0))
-    } else {
-        replace_children(plan, children)
-    }
+    if is_pacing(plan) { Ok(children.remove(0)) } else { replace_children(plan, children) }
 }
 
 /// Returns whether `plan` is a projection that computes values of unbounded size.

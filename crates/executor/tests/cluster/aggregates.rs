@@ -18,7 +18,7 @@ async fn distinct_values_are_divided_beside_other_functions() {
         "count(distinct k)",
         "count(distinct id), count(distinct s), count(*), avg(k::float8), min(s), bool_and(k > 0)",
         "sum(distinct d), avg(distinct k), count(distinct k) filter (where id % 3 = 0), sum(-d)",
-        "sum(distinct k::numeric(38, 0) * 100000000000000000000), max(-id), count(k)",
+        "sum(distinct (k * 100000000000000000000)::numeric(38, 0)), max(-id), count(k)",
     ];
     let groupings = ["", "group by g", "group by id", "group by rollup (g, k % 2)"];
     for (calls, grouping, bound) in iproduct!(calls, groupings, [0, 7]) {
@@ -27,6 +27,18 @@ async fn distinct_values_are_divided_beside_other_functions() {
         assert!(plan.contains("shuffled by distinct values"), "{sql}\n{plan}");
         let [plain, .., skewed, _] = list_strategies();
         cluster.check_strategies(&tables, &sql, false, &[plain, skewed]).await;
+    }
+}
+
+#[tokio::test]
+async fn sum_of_a_few_scales_needs_no_variable_scale_for_each_row() {
+    let tables = Tables::create_sample();
+    for argument in
+        ["coalesce(d, 0)", "d + coalesce(d, 0)", "case when k > 1 then d * d else 0 end"]
+    {
+        let sql = format!("select g, sum({argument}), avg({argument}) from orders group by g");
+        let plan = explain_skewed_plan(&tables, &sql).await;
+        assert!(!plan.contains("pg.numeric_sum") && !plan.contains("pg.numeric_add"), "{plan}");
     }
 }
 

@@ -53,6 +53,17 @@ pub const REMAINDER: Kernel = define_kernel!(
     |[left, right]| Some(left.divide_with_remainder(&right)?.1),
     check_divisor
 );
+/// `gcd(a, b)`.
+pub const GCD: Kernel = define_kernel!("pg.numeric_gcd", 2, |operands| compute_gcd(operands));
+/// `lcm(a, b)`.
+pub const LCM: Kernel = define_kernel!("pg.numeric_lcm", 2, |[left, right]| {
+    let divisor = compute_gcd([left.clone(), right.clone()])?;
+    if divisor.is_zero() {
+        return Some(divisor);
+    }
+    let multiple = left.divide_with_remainder(&divisor)?.0.try_multiply(&right)?;
+    Decimal { digits: multiple.digits.get_magnitude(), ..multiple }.round_to(divisor.scale)
+});
 /// `-a`.
 pub const NEGATE: Kernel = define_kernel!("pg.numeric_negate", 1, |[value]| Some(-value));
 /// `abs(a)`.
@@ -78,6 +89,13 @@ pub const TRUNCATE: Kernel = define_kernel!("pg.numeric_trunc", 2, |[value, scal
 /// `width_bucket(value, start, end, count)`.
 pub const WIDTH_BUCKET: Kernel =
     define_kernel!("pg.numeric_width_bucket", 4, |operands| find_bucket(operands), check_buckets);
+
+fn compute_gcd<D: Digits>([mut left, mut right]: [Decimal<D>; 2]) -> Option<Decimal<D>> {
+    while !right.is_zero() {
+        (right, left) = (left.divide_with_remainder(&right)?.1, right);
+    }
+    Decimal { digits: left.digits.get_magnitude(), ..left }.try_add(&right)
+}
 
 fn check_divisor([_, divisor]: [BigDecimal; 2]) -> Option<DataFusionError> {
     divisor.is_zero().then(create_division_error)

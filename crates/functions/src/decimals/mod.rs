@@ -18,7 +18,7 @@ mod value;
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, Decimal256Array};
+use arrow::array::{Array, ArrayRef, AsArray, Decimal256Array, ListArray};
 use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType, Decimal256Type, Int32Type, i256};
 use datafusion::common::{DataFusionError, Result, ScalarValue};
 use shoal_core::ErrorKind;
@@ -26,8 +26,8 @@ use shoal_core::ErrorKind;
 pub(crate) use self::aggregates::create_aggregates;
 pub use self::aggregates::{AGGREGATE_PREFIX, VARIANCE_FROM_SUMS};
 pub use self::arithmetic::{
-    ABSOLUTE_VALUE, ADD, CEILING, CONVERT, DIVIDE, DIVIDE_TO_INTEGER, FLOOR, MULTIPLY, NEGATE,
-    REMAINDER, ROUND, SIGN, SUBTRACT, TRUNCATE, WIDTH_BUCKET,
+    ABSOLUTE_VALUE, ADD, CEILING, CONVERT, DIVIDE, DIVIDE_TO_INTEGER, FLOOR, GCD, LCM, MULTIPLY,
+    NEGATE, REMAINDER, ROUND, SIGN, SUBTRACT, TRUNCATE, WIDTH_BUCKET,
 };
 pub use self::conversions::{
     FROM_FLOAT, FROM_TEXT, TO_FLOAT, TO_TEXT, format_values, narrow_constant, parse_constant,
@@ -54,6 +54,22 @@ const TAG_SCALE: i8 = -50;
 pub const TRIM_SCALE: Kernel = Kernel::new_null_preserving("pg.trim_scale", |arguments| {
     Ok(trim_scales(&arguments.get_primitives(0)?))
 });
+/// `(NUMERIC[], NUMERIC) -> NUMERIC[]`: makes the elements that equal the second argument identical to it.
+pub const MATCH_SCALES: Kernel = Kernel::new("pg.match_scales", |arguments| {
+    let (field, offsets, elements, nulls) = arguments.get_lists(0)?.into_parts();
+    let (elements, targets) =
+        (elements.as_primitive::<Decimal256Type>(), arguments.get_primitives::<Decimal256Type>(1)?);
+    let targets = targets
+        .iter()
+        .zip(offsets.lengths())
+        .flat_map(|(it, length)| std::iter::repeat_n(it, length));
+    let matched = elements.values().iter().zip(targets).map(|(&element, target)| {
+        target.filter(|it| canonicalize_bits(*it) == canonicalize_bits(element)).unwrap_or(element)
+    });
+    let matched =
+        Decimal256Array::new(matched.collect(), elements.nulls().cloned()).with_data_type(NUMERIC);
+    Ok(Arc::new(ListArray::try_new(field, offsets, Arc::new(matched), nulls)?))
+});
 /// `(integer, integer) -> integer`: the scale of a sum. Unlike `greatest`, it propagates NULL.
 pub const GREATER_SCALE: Kernel = Kernel::new_null_preserving("pg.greater_scale", |arguments| {
     arguments.map_pairs::<Int32Type, Int32Type, Int32Type>(|left, right| Ok(left.max(right)))
@@ -71,8 +87,11 @@ pub(crate) const KERNELS: &[Kernel] = &[
     FLOOR,
     FROM_FLOAT,
     FROM_TEXT,
+    GCD,
     GREATER_SCALE,
+    LCM,
     LOGARITHM,
+    MATCH_SCALES,
     MULTIPLY,
     NATURAL_LOGARITHM,
     NEGATE,

@@ -106,6 +106,10 @@ impl Moments<2, 3> {
         let multiply = |left, right| {
             Some(self.center_products(left)?.multiply_by(&self.center_products(right)?))
         };
+        // As in PostgreSQL, a sum of squares must be in the range of a float.
+        for variable in [X, Y] {
+            divide_exactly(self.center_products([variable; 2]), Some(self.get_count()))?;
+        }
         if self.is_constant(X) || self.is_constant(Y) {
             return Ok(None);
         }

@@ -36,7 +36,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::carry::{Carry, Merge};
 pub(crate) use self::cells::{ChooseCells, SampledInput, create_cell_schema};
 pub(crate) use self::join::RouteJoin;
-pub(crate) use self::percentile::{Percentile, SelectPercentiles};
+pub use self::percentile::{Percentile, SelectPercentiles};
 use self::router::Router;
 pub(crate) use self::sample::MAX_SAMPLE_ROW_COUNT;
 use self::sample::Sampler;

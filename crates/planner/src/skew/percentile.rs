@@ -18,10 +18,12 @@ use datafusion::common::{Result, internal_err};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use super::SkewOperator;
 use super::carry::create_array;
 use super::router::{Peers, Router, Routes};
-use crate::operators::compact_batch;
+use crate::PlanRef;
 use crate::operators::transform::{Columns, Transform};
+use crate::operators::{OperatorExec, compact_batch};
 
 /// Appends the two counts, which are NULL except in the rows that it adds to carry them, and the
 /// bucket. The only order column has the values.
@@ -85,7 +87,7 @@ impl Transform for ValueRouter {
 
 /// The arguments of `percentile_cont` or `percentile_disc`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Percentile {
+pub struct Percentile {
     pub(crate) is_continuous: bool,
     pub(crate) is_descending: bool,
     pub(crate) fraction: f64,
@@ -94,7 +96,7 @@ pub(crate) struct Percentile {
 impl Percentile {
     /// Returns the ascending ranks of the values that the percentile of `count` values depends on,
     /// and the fraction at which those alone have the same percentile.
-    fn find_ranks(self, count: usize) -> (Range<usize>, f64) {
+    pub fn find_ranks(self, count: usize) -> (Range<usize>, f64) {
         let (ranks, fraction) = if self.is_continuous {
             let position = self.fraction * (count - 1) as f64;
             (position as usize..position.ceil() as usize + 1, position.fract())
@@ -110,9 +112,11 @@ impl Percentile {
 /// The last three columns are the list of values and the two counts. It replaces those by a list
 /// and a fraction for each percentile, and drops the bucket.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct SelectPercentiles {
-    pub(crate) key_count: usize,
-    pub(crate) percentiles: Vec<Percentile>,
+pub struct SelectPercentiles {
+    /// The number of key columns, without the bucket.
+    pub key_count: usize,
+    /// The percentiles of the list.
+    pub percentiles: Vec<Percentile>,
 }
 
 pub(super) struct PercentileSelector {
@@ -122,6 +126,15 @@ pub(super) struct PercentileSelector {
 }
 
 impl SelectPercentiles {
+    /// Returns the operator of `plan`, if it is this one.
+    pub fn from_plan(plan: &PlanRef) -> Option<&Self> {
+        let Some(SkewOperator::SelectPercentiles(select)) = OperatorExec::find_operator(plan)
+        else {
+            return None;
+        };
+        Some(select)
+    }
+
     pub(super) fn start(self) -> PercentileSelector {
         PercentileSelector { select: self, pending: None }
     }

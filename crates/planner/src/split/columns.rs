@@ -60,7 +60,8 @@ pub(super) fn create_column(schema: &Schema, index: usize) -> PhysicalExprRef {
     Arc::new(Column::new(schema.field(index).name(), index))
 }
 
-pub(super) fn list_columns(schema: &Schema) -> Vec<PhysicalExprRef> {
+/// Returns a reference to each column of `schema`.
+pub fn list_columns(schema: &Schema) -> Vec<PhysicalExprRef> {
     (0..schema.fields().len()).map(|index| create_column(schema, index)).collect()
 }
 

@@ -77,6 +77,15 @@ impl ColumnNamer {
 }
 
 impl Binder<'_> {
+    /// Calls `bind` for a query that cannot read its siblings and gets a qualifier of its own, and then
+    /// frees the qualifiers that it used. So a repeated query has an equal plan, which runs once.
+    pub(super) fn reuse_qualifiers<T>(&mut self, bind: impl FnOnce(&mut Self) -> T) -> T {
+        let qualifiers = self.namespace.qualifiers.clone();
+        let result = bind(self);
+        self.namespace.qualifiers = qualifiers;
+        result
+    }
+
     /// Calls `bind` in a nested namespace whose suffix ends with `label`.
     pub(super) fn run_in_namespace<T>(
         &mut self,

@@ -85,7 +85,9 @@ impl Binder<'_> {
             TableFactor::Derived { lateral, subquery, alias, sample } => {
                 let query = match lateral {
                     true => self.bind_query(subquery)?,
-                    false => self.run_with_items(&mut Vec::new(), |it| it.bind_query(subquery))?,
+                    false => self.run_with_items(&mut Vec::new(), |binder| {
+                        binder.reuse_qualifiers(|it| it.bind_query(subquery))
+                    })?,
                 };
                 (self.create_relation(query, None, alias.as_ref())?, sample)
             }

@@ -23,9 +23,6 @@ use crate::optimize::plans::{any_operator, rename_columns as project_as};
 use crate::types::keys::get_equality_key;
 use crate::types::{Bound, FIELD_ID_KEY, Kind, NUMERIC, SqlType, create_unsupported_error};
 
-/// The type of a `numeric` column of a recursive `UNION`, which compares the bytes of its rows.
-const DISTINCT_NUMERIC_TYPE: DataType = DataType::Decimal128(38, 19);
-
 impl Binder<'_> {
     pub(super) fn bind_recursive_query(
         &mut self,
@@ -68,9 +65,10 @@ impl Binder<'_> {
         let mut first = self.bind_body(first, Consumer::Query)?;
         rename_columns(&mut first.columns, alias)?;
         let values = first.list_values().into_iter().map(|value| {
-            let sql_type = choose_column_type(&value.sql_type, is_distinct);
-            let value = self.convert_recursive_column(value, &sql_type)?;
-            if is_distinct && get_equality_key(&value)?.is_some() {
+            let sql_type = choose_column_type(&value.sql_type);
+            let value = self.convert_recursive_column(value, &sql_type, is_distinct)?;
+            if is_distinct && sql_type.kind != Kind::Numeric && get_equality_key(&value)?.is_some()
+            {
                 let feature = format!("type {sql_type} in the UNION of a recursive query");
                 return Err(create_unsupported_error(feature));
             }
@@ -103,7 +101,7 @@ impl Binder<'_> {
                 );
                 return Err(wrap_error(ErrorKind::TypeMismatch, message));
             }
-            Ok(self.convert_recursive_column(value, expected)?.expr)
+            Ok(self.convert_recursive_column(value, expected, is_distinct)?.expr)
         });
         let exprs = exprs.collect::<Result<_>>()?;
         let second = project_as(second.plan, exprs, first.plan.schema(), &[])?;
@@ -116,15 +114,26 @@ impl Binder<'_> {
     }
 
     /// The operands must have equal metadata, so this removes that of a table's column.
-    fn convert_recursive_column(&self, value: Bound, sql_type: &SqlType) -> Result<Bound> {
-        let expr = cast(self.typer.coerce(value, sql_type)?.expr, sql_type.data_type.clone());
+    fn convert_recursive_column(
+        &self,
+        value: Bound,
+        sql_type: &SqlType,
+        is_distinct: bool,
+    ) -> Result<Bound> {
+        let value = self.typer.coerce(value, sql_type)?;
+        // `UNION` compares the bytes of its rows, so a `numeric` loses its trailing zeros.
+        let key = if is_distinct && sql_type.kind == Kind::Numeric {
+            get_equality_key(&value)?
+        } else {
+            None
+        };
+        let expr = cast(key.unwrap_or(value.expr), sql_type.data_type.clone());
         Ok(Bound { expr: IDENTITY.call([expr], &sql_type.data_type)?, sql_type: sql_type.clone() })
     }
 }
 
-fn choose_column_type(first: &SqlType, is_distinct: bool) -> SqlType {
+fn choose_column_type(first: &SqlType) -> SqlType {
     match first.kind {
-        Kind::Decimal | Kind::Numeric if is_distinct => SqlType::new(DISTINCT_NUMERIC_TYPE),
         Kind::Decimal | Kind::Numeric => SqlType::new(NUMERIC),
         Kind::Text => SqlType::TEXT,
         _ => SqlType { data_type: remove_field_ids(&first.data_type), ..first.clone() },

@@ -14,6 +14,7 @@ use itertools::Itertools;
 use shoal_core::ErrorKind;
 use shoal_functions::error::wrap_error;
 use shoal_functions::json::builders;
+use shoal_functions::map_aggregates::{FIRST_BY_KEY, SUM_BY_KEY};
 use shoal_functions::{
     collections, interval, interval_sums, lists, nested, nth_element, ordered_sets,
 };
@@ -206,6 +207,18 @@ impl Typer {
             .iter()
             .map(|it| self.resolve_unknown(it.clone()).map(|it| it.sql_type.data_type));
         let (name, types): (_, Vec<_>) = (call.name, types.try_collect()?);
+        if matches!(name, "histogram" | "map_agg")
+            && call.window.is_none()
+            && call.order_by.is_empty()
+            && !call.is_distinct
+        {
+            refuse_nested_keys(&types[0])?;
+            let arguments =
+                call.arguments.iter().cloned().pad_using(2, |_| Bound::from_value(1_i64.into()));
+            let function = if name == "histogram" { SUM_BY_KEY } else { FIRST_BY_KEY };
+            return call
+                .apply(function, arguments.map(|it| self.resolve_unknown(it)).try_collect()?);
+        }
         if let [key, value] = &call.arguments[..] {
             let pair =
                 vec![self.resolve_unknown(key.clone())?, self.resolve_unknown(value.clone())?];
@@ -300,7 +313,19 @@ impl Typer {
     /// Binds a variance, a standard deviation or a median of floats.
     pub(super) fn bind_variance(&self, mut call: AggregateCall) -> Result<Bound> {
         call.arguments[0] = self.convert_like(call.arguments[0].clone(), &SqlType::DOUBLE)?;
-        call.apply_to_arguments(call.name)
+        let result = call.apply_to_arguments(call.name)?;
+        if call.name != "median" || call.is_distinct || call.window.is_some() {
+            return Ok(result);
+        }
+        // DataFusion's median cannot spill.
+        let order_by = vec![SortKey::from_value(call.arguments.remove(0), true)];
+        let call = AggregateCall {
+            name: "percentile_cont",
+            arguments: vec![Bound::from_value(0.5.into())],
+            order_by,
+            ..call
+        };
+        Ok(self.bind_percentile(call)?.cast_to(result.get_type()))
     }
 
     /// Binds a statistic of two floats.

@@ -9,7 +9,7 @@ use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, Operator, cast, lit};
 use itertools::Itertools;
 use shoal_functions::json::operators;
-use shoal_functions::{buckets, find_kernel, floats, lists, nested, series};
+use shoal_functions::{buckets, decimals, find_kernel, floats, lists, nested, series};
 
 use super::common_type::Purpose;
 use super::keys::{
@@ -186,8 +186,16 @@ impl Typer {
         if !matches!(name, "array_max" | "array_min" | "array_sort")
             && has_equality_key(arguments[0].get_type())
         {
-            let feature = format!("{name} of numbers with different scales");
-            return Err(create_unsupported_error(feature));
+            if let ("array_remove_all" | "array_replace_all", [array, value, ..]) =
+                (name, &mut arguments[..])
+                && value.get_kind() == Kind::Numeric
+            {
+                array.expr = decimals::MATCH_SCALES
+                    .call([array.expr.clone(), value.expr.clone()], array.get_type())?;
+            } else {
+                // PostgreSQL lacks the other functions, whose results lose their trailing zeros.
+                arguments = arguments.into_iter().map(extract_bitwise_key).try_collect()?;
+            }
         }
         if let ("array_remove_all" | "array_replace_all", [array, value, ..]) =
             (name, &mut arguments[..])

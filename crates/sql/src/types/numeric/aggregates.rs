@@ -98,6 +98,7 @@ impl Typer {
         } else {
             call_builtin("nullif", vec![count, lit(1_i64)])
         };
+        let count = self.convert_to_decimal(Bound::new(count, DataType::Int64))?.expr;
         let square = apply_fixed_operator(Operator::Multiply, [number.clone(), number.clone()])?;
         let arguments = [
             count,
@@ -114,27 +115,26 @@ impl Typer {
     /// The result has one more fractional digit than the values.
     fn bind_exact_median(&self, call: &AggregateCall, value: Bound) -> Result<Bound> {
         let limits = DigitLimits::from_type(&value.sql_type);
-        if value.get_kind() == Kind::Decimal && limits.scale < DEFAULT_ARROW_SCALE {
-            // DataFusion interpolates between decimals at their own scale.
-            return call.apply(
-                "median",
-                vec![value.cast_to(&DataType::Decimal128(MAX_PRECISION, limits.scale as i8 + 1))],
-            );
+        let limits =
+            DigitLimits { scale: limits.scale + u8::from(limits.scale < BIGINT_SCALE), ..limits };
+        let mut sql_type = limits.to_numeric_type();
+        if value.get_kind() == Kind::Decimal && limits.scale < BIGINT_SCALE {
+            sql_type = SqlType::new(DataType::Decimal128(MAX_PRECISION, limits.scale as i8));
+            // DataFusion's median has moving frames, but cannot spill.
+            if call.window.is_some() {
+                return call.apply("median", vec![value.cast_to(&sql_type.data_type)]);
+            }
         }
         let value = if call.is_distinct { self.remove_scales(call, value)? } else { value };
-        let values = call.apply("array_agg", vec![self.convert_operand(value, NUMERIC)?])?.expr;
+        let values = call.apply("array_agg", vec![value.clone()])?.expr;
         let [lower, upper] = ["ASC", "DESC"].map(|it| {
-            lists::PERCENTILE_DISCRETE.call([values.clone(), lit(0.5), lit(it)], &NUMERIC)
+            lists::PERCENTILE_DISCRETE.call([values.clone(), lit(0.5), lit(it)], value.get_type())
         });
         let factors = [
             decimals::ADD.call([lower?, upper?], &NUMERIC)?,
             lit(decimals::parse_constant("0.5")?),
         ];
-        let scale = limits.scale + u8::from(limits.scale < BIGINT_SCALE);
-        Ok(Bound {
-            expr: decimals::MULTIPLY.call(factors, &NUMERIC)?,
-            sql_type: DigitLimits { scale, ..limits }.to_numeric_type(),
-        })
+        Ok(Bound { expr: decimals::MULTIPLY.call(factors, &sql_type.data_type)?, sql_type })
     }
 
     fn apply_numeric_aggregate(

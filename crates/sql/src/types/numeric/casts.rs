@@ -7,8 +7,9 @@ use shoal_core::ErrorKind;
 use shoal_functions::decimals;
 use shoal_functions::error::wrap_error;
 
+use super::fixed_form::append_type_markers;
 use super::{DigitLimits, MAX_PRECISION};
-use crate::types::{Bound, Kind, SqlType, Typer};
+use crate::types::{Bound, Kind, SqlType, Typer, list_exprs};
 
 impl Typer {
     pub(crate) fn bind_numeric_literal(&self, text: &str) -> Result<Bound> {
@@ -62,9 +63,10 @@ impl Typer {
                 Err(_) => {}
             }
         }
-        // The unused second argument tells `FixedForm` the type of the first.
-        let source_marker = lit(ScalarValue::try_from(value.get_type())?);
-        let source_marker = (value.get_kind() == Decimal).then_some(source_marker);
-        kernel.call([value.expr].into_iter().chain(source_marker), &target.data_type)
+        let mut operands = vec![value];
+        if target.kind == Numeric && kernel == decimals::CONVERT {
+            append_type_markers(&mut operands)?;
+        }
+        kernel.call(list_exprs(operands), &target.data_type)
     }
 }

@@ -4,12 +4,12 @@
 //! sum of `Decimal128` values, with the greatest scale among the rows.
 
 use arrow::datatypes::DataType;
-use datafusion::common::ScalarValue;
+use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Case, Expr, Operator, lit};
 use itertools::Itertools;
 use shoal_functions::decimals;
 
-use super::{DigitLimits, widen_numeric};
+use super::{DigitLimits, NUMERIC, widen_numeric};
 use crate::types::{Bound, Kind, Typer, call_builtin, create_case};
 
 pub(super) struct FixedForm {
@@ -20,7 +20,7 @@ pub(super) struct FixedForm {
 }
 
 impl Typer {
-    /// `expr` has the type [`NUMERIC`](super::NUMERIC).
+    /// `expr` has the type [`NUMERIC`].
     pub(super) fn find_fixed_form(&self, expr: &Expr) -> Option<FixedForm> {
         let call = match expr {
             Expr::Literal(value, _) if value.is_null() => {
@@ -59,8 +59,12 @@ impl Typer {
             (decimals::MULTIPLY, Operator::Multiply),
         ];
         let (_, operator) = operators.into_iter().find(|(kernel, _)| kernel.is_called_by(expr))?;
-        let (left, right) =
-            (self.find_fixed_form(&call.args[0])?, self.find_fixed_form(&call.args[1])?);
+        let find_operand = |index: usize| match call.args.get(index + 2)?.as_literal()?.data_type()
+        {
+            NUMERIC => self.find_fixed_form(&call.args[index]),
+            data_type => create_leaf(Bound::new(call.args[index].clone(), data_type)),
+        };
+        let (left, right) = (find_operand(0)?, find_operand(1)?);
         let value = self.bind_numeric_arithmetic(left.value, operator, right.value).ok()?;
         let scale = match operator {
             Operator::Multiply => left.scale + right.scale,
@@ -85,6 +89,15 @@ impl Typer {
             values.into_iter().map(|it| it.cast_to(&sql_type.data_type).expr).collect_vec();
         Some(FixedForm { value: Bound { expr: select(values), sql_type }, scale: select(scales) })
     }
+}
+
+/// Appends a zero of the type of each of a kernel's `operands`. The kernel ignores those, and
+/// [`Typer::find_fixed_form`] reads the types from them.
+pub(super) fn append_type_markers(operands: &mut Vec<Bound>) -> Result<()> {
+    for index in 0..operands.len() {
+        operands.push(Bound::from_value(ScalarValue::new_zero(operands[index].get_type())?));
+    }
+    Ok(())
 }
 
 fn create_leaf(value: Bound) -> Option<FixedForm> {

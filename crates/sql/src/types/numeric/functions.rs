@@ -7,7 +7,7 @@ use itertools::Itertools;
 use shoal_functions::{Kernel, decimals, patterns};
 
 use super::operators::{MAX_UNPROVEN_SCALE, select_inexact_scale};
-use super::{DigitLimits, MAX_PRECISION, NUMERIC};
+use super::{DigitLimits, MAX_PRECISION, NUMERIC, widen_numeric};
 use crate::types::{Bound, Kind, SqlType, TEXT, Typer, call_kernel, list_exprs};
 
 impl Typer {
@@ -49,6 +49,14 @@ impl Typer {
             ("trunc", [value]) => self.bind_rounding(decimals::TRUNCATE, value, zero),
             ("ceil" | "ceiling", [value]) => self.bind_rounding(decimals::CEILING, value, zero),
             ("floor", [value]) => self.bind_rounding(decimals::FLOOR, value, zero),
+            ("gcd" | "lcm", [left, right]) => {
+                let kernel = if name == "gcd" { decimals::GCD } else { decimals::LCM };
+                let limits =
+                    DigitLimits::from_type(&widen_numeric(&left.sql_type, &right.sql_type, false));
+                let sql_type = limits.add_integer_digits(u8::MAX).to_numeric_type();
+                self.convert_all_to_decimal(arguments)
+                    .and_then(|it| self.call_numeric_kernel(kernel, it, sql_type))
+            }
             ("exp", [_]) => self.call_inexact(decimals::EXPONENTIAL, arguments),
             ("ln", [_]) => self.call_inexact(decimals::NATURAL_LOGARITHM, arguments),
             ("log" | "log10", [value]) => self

@@ -6,6 +6,7 @@ use datafusion::logical_expr::{Operator, binary_expr};
 use shoal_functions::Kernel;
 use shoal_functions::decimals::{self, DEFAULT_ARROW_SCALE};
 
+use super::fixed_form::append_type_markers;
 use super::{BIGINT_SCALE, DigitLimits, NUMERIC};
 use crate::types::{Bound, Kind, SqlType, Typer, list_exprs};
 
@@ -59,7 +60,11 @@ impl Typer {
         if !limits.fits_decimal() {
             limits.scale = limits.scale.min(select_inexact_scale(&operands));
         }
-        self.call_numeric_kernel(kernel, operands.into(), limits.to_numeric_type())
+        let mut operands = operands.to_vec();
+        if operator != Operator::Divide {
+            append_type_markers(&mut operands)?;
+        }
+        self.call_numeric_kernel(kernel, operands, limits.to_numeric_type())
     }
 
     /// The result of literals is a literal, and so has a fixed scale and can prune files.
