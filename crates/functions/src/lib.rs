@@ -2,6 +2,7 @@
 //! memory that they share. It has no parser and no binder: a worker needs only this crate to
 //! evaluate a plan's expressions.
 
+pub mod array_tests;
 pub mod bounded_functions;
 pub mod buckets;
 pub mod bytes;
@@ -45,6 +46,7 @@ pub mod series;
 mod string_agg;
 pub mod strings;
 pub mod text;
+pub mod text_searches;
 pub mod time_zone;
 pub mod value_set;
 pub mod volatile;

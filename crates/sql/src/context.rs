@@ -7,12 +7,10 @@ use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::prelude::SessionConfig;
 use shoal_core::TestSwitch;
 
-use crate::bounded_functions::bound_function;
-use crate::kernels;
 use crate::optimize::rules;
-use crate::workarounds::array_tests::wrap_array_test;
-use crate::workarounds::nested_coalesce::wrap_coalesce;
-use crate::workarounds::text_searches::wrap_text_search;
+use shoal_functions::array_tests::wrap_array_test;
+use shoal_functions::bounded_functions::bound_function;
+use shoal_functions::text_searches::wrap_text_search;
 
 /// The size of record batches under [`TestSwitch::TinyTasks`]. No bitmap word is this long.
 const TINY_BATCH_ROW_COUNT: usize = 13;
@@ -27,11 +25,13 @@ static SHARED_STATE: LazyLock<SessionState> = LazyLock::new(|| {
         .with_physical_optimizer_rules(rules::create_physical_rules());
     builder.scalar_functions().iter_mut().flatten().for_each(bound_function);
     builder.scalar_functions().iter_mut().flatten().for_each(wrap_array_test);
-    builder.scalar_functions().iter_mut().flatten().for_each(wrap_coalesce);
     builder.scalar_functions().iter_mut().flatten().for_each(wrap_text_search);
-    builder.scalar_functions().get_or_insert_default().extend(kernels::create_functions());
-    *builder.aggregate_functions() = Some(kernels::create_aggregates());
-    builder.window_functions().get_or_insert_default().push(kernels::window::create_function());
+    builder.scalar_functions().get_or_insert_default().extend(shoal_functions::create_functions());
+    *builder.aggregate_functions() = Some(shoal_functions::create_aggregates());
+    builder
+        .window_functions()
+        .get_or_insert_default()
+        .push(shoal_functions::window::create_function());
     builder.build()
 });
 
@@ -47,7 +47,6 @@ pub fn create_session_config() -> SessionConfig {
         config = config.with_batch_size(TINY_BATCH_ROW_COUNT);
     }
     let options = config.options_mut();
-    options.sql_parser.parse_float_as_decimal = true;
     // Parallelism comes from tasks, so every plan has one partition.
     options.execution.target_partitions = 1;
     // The logical and the physical plan disagree on which expressions keep a column's field ID.
@@ -56,8 +55,6 @@ pub fn create_session_config() -> SessionConfig {
     options.optimizer.enable_physical_uncorrelated_scalar_subquery = false;
     // A join that has a dynamic filter cannot swap its inputs, as splitting a plan may require.
     options.optimizer.enable_join_dynamic_filter_pushdown = false;
-    // PostgreSQL keeps a subquery's order, and `array_agg` over a sorted subquery relies on it.
-    options.sql_parser.enable_subquery_sort_elimination = false;
     config
 }
 

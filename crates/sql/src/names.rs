@@ -3,9 +3,9 @@
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
-pub use crate::syntax::{
-    fold_identifier, fold_object_name, get_field_name, get_item_name, quote_identifier,
-};
+pub use shoal_functions::field_names::get_field_name;
+
+pub use crate::parse::{fold_identifier, fold_object_name, get_item_name, quote_identifier};
 
 /// Returns the folded parts of a name such as `freight."Shipments"`, or `None` if it is invalid.
 pub fn parse_qualified_name(text: &str) -> Option<Vec<String>> {

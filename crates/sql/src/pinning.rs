@@ -4,50 +4,40 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use arrow::datatypes::SchemaRef;
-use datafusion::common::{DFSchema, Result as DataFusionResult};
-use datafusion::execution::SessionState;
-use datafusion::sql::planner::{PlannerContext, SqlToRel};
+use datafusion::common::Result as DataFusionResult;
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result, TableVersion};
 
-use crate::binder::Binder;
+use crate::bind::Binder;
 use crate::dialects::Dialect;
-use crate::provider::QueryContext;
-use crate::tables::{TableSources, VersionClause, resolve_tables};
+use crate::parse::{VersionClause, ViewQuery};
+use crate::tables::views::binding::{SourceBinding, ViewBinding, has_prefix, list_source_columns};
+use crate::tables::views::{PinnedView, attach_view_name, check_view_limits};
+use crate::tables::{TableSources, resolve_tables};
 use crate::types::Typer;
-use crate::views::binding::{SourceBinding, ViewBinding, has_prefix, list_source_columns};
-use crate::views::{PinnedView, ViewQuery, attach_view_name, check_view_limits};
 use crate::{Query, Relation, Session, TableName, TableResolver, View, convert_error};
 
 pub(crate) type TyperFactory<'a> = dyn Fn() -> DataFusionResult<Typer> + Sync + 'a;
 
 pub(crate) async fn pin_tables(
-    state: &SessionState,
     session: &Session,
     query: &Query,
-    binder: Arc<Binder>,
+
     create_typer: &TyperFactory<'_>,
     resolver: &dyn TableResolver,
 ) -> Result<TableSources> {
-    let pinner = Pinner { state, session, create_typer, resolver, view_count: AtomicUsize::new(0) };
+    let pinner = Pinner { session, create_typer, resolver, view_count: AtomicUsize::new(0) };
     pinner
         .pin_query(
             query,
-            Scope {
-                binder,
-                dialect: Dialect::Postgres,
-                namespace: None,
-                catalog_name: None,
-                depth: 0,
-            },
+            Scope { dialect: Dialect::Postgres, namespace: None, catalog_name: None, depth: 0 },
         )
         .await
 }
 
 struct Pinner<'a> {
-    state: &'a SessionState,
     session: &'a Session,
     create_typer: &'a TyperFactory<'a>,
     resolver: &'a dyn TableResolver,
@@ -57,7 +47,7 @@ struct Pinner<'a> {
 /// How the names and the time travel clauses in one text are interpreted.
 struct Scope {
     dialect: Dialect,
-    binder: Arc<Binder>,
+
     /// The namespace of unqualified names. `None` selects `search_path`.
     namespace: Option<String>,
     /// A name for the catalog, besides the session's database.
@@ -128,7 +118,6 @@ impl Pinner<'_> {
             let body = definition.parse_query()?;
             let namespace = definition.default_namespace.as_ref().unwrap_or(&name.namespace);
             let scope = Scope {
-                binder: outer.binder.clone(),
                 dialect: body.dialect,
                 namespace: Some(namespace.clone()),
                 catalog_name: definition.default_catalog.clone(),
@@ -229,17 +218,8 @@ impl Pinner<'_> {
         clause: &VersionClause,
         scope: &Scope,
     ) -> DataFusionResult<TableVersion> {
-        let (VersionClause::Snapshot(expr) | VersionClause::Timestamp(expr)) = clause;
-        let no_tables = TableSources::default();
-        if scope.depth > 0 || crate::bind::is_enabled() {
-            let mut typer = (self.create_typer)()?;
-            typer.set_dialect(scope.dialect)?;
-            return crate::bind::Binder::new(typer, &no_tables).bind_version(clause);
-        }
-        let context = QueryContext::new(self.state, &no_tables, &scope.binder);
-        let planner = SqlToRel::new(&context);
-        let expr =
-            planner.sql_to_expr(expr.clone(), &DFSchema::empty(), &mut PlannerContext::new())?;
-        scope.binder.bind_version(clause, expr)
+        let mut typer = (self.create_typer)()?;
+        typer.set_dialect(scope.dialect)?;
+        Binder::new(typer, &TableSources::default()).bind_version(clause)
     }
 }

@@ -6,28 +6,18 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::common::{Result as DataFusionResult, ScalarValue};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::ExecutionPlan;
-use datafusion::sql::planner::SqlToRel;
-use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
-
-use crate::bind::{self, OutputColumn};
-use crate::binder::{Binder, adapt_inexact_results, raise_deferred_errors};
-use crate::context::get_shared_state;
-use crate::dimensions::check_dimensions;
-use crate::kernels::json::binary::JSONB;
-use crate::optimize::project_volatile_calls;
-use crate::optimize::unnest_subqueries;
-use crate::optimize::unwrap_plan;
-use crate::pinning::pin_tables;
-use crate::provider::QueryContext;
-use crate::syntax::{get_field_name, materialize_view_readers, reorder_clauses};
-use crate::tables::TableSources;
-use crate::types::Typer;
-use crate::{Query, Session, TableResolver, convert_error};
 use shoal_functions::deadline::run_with_timeout;
+
+use crate::bind::{Binder, BoundQuery, OutputColumn};
+use crate::context::get_shared_state;
+use crate::optimize::{unnest_subqueries, unwrap_plan};
+use crate::pinning::pin_tables;
+use crate::tables::TableSources;
+use crate::types::{JSONB, Typer, raise_deferred_errors};
+use crate::{Query, Session, TableResolver, convert_error};
 
 /// The type of a parameter that was inferred as `jsonb`. Its value is the text.
 pub const JSONB_PARAMETER_TYPE: DataType = JSONB;
@@ -81,57 +71,10 @@ impl SqlPlanner {
     ) -> Result<Description> {
         let mut types = declared_types.to_vec();
         types.resize(query.get_parameter_count().max(types.len()), None);
-        let mut binder = Binder::for_types(session, &types).map_err(convert_error)?;
-        let declared_types = types.clone();
-        let create_typer = || Typer::for_types(session, &declared_types);
-        let pinning = pin_tables(self.state, session, query, binder.clone(), &create_typer, tables);
-        run_with_limits(session, query, pinning, |sources| async move {
-            if bind::is_enabled() {
-                return self
-                    .describe_pinned(session, query, &types, &sources)
-                    .map_err(convert_error);
-            }
-            if types.contains(&None) && query.has_repeated_parameter() {
-                let mut tree = query.0.tree.clone();
-                reorder_clauses(&mut tree);
-                // Planning the query as it was written, below, reports any error.
-                let _ = SqlToRel::new(&QueryContext::new(self.state, &sources, &binder))
-                    .sql_statement_to_plan(ast::Statement::Query(tree));
-                binder = Binder::for_types(session, &binder.get_parameter_types())
-                    .map_err(convert_error)?;
-            }
-            let mut ambiguity_error = None;
-            while types.contains(&None) {
-                let mut known_types = binder.get_parameter_types();
-                types = match self.create_logical_plan(query, &sources, &binder) {
-                    Ok(plan) => binder.infer_parameter_types(&plan).map_err(convert_error)?,
-                    Err(error) if binder.get_parameter_types() == known_types => {
-                        let index = binder.get_ambiguous_parameter_index();
-                        let Some(slot @ None) = index.and_then(|it| known_types.get_mut(it)) else {
-                            return Err(ambiguity_error.unwrap_or_else(|| convert_error(error)));
-                        };
-                        *slot = Some(DataType::Int32);
-                        ambiguity_error.get_or_insert_with(|| convert_error(error));
-                        known_types
-                    }
-                    // A group key differs from its select item if a parameter got its type between them.
-                    Err(_) => binder.get_parameter_types(),
-                };
-                binder = Binder::for_types(session, &types).map_err(convert_error)?;
-            }
-            let plan = self.create_logical_plan(query, &sources, &binder).and_then(|plan| {
-                self.state.analyzer().execute_and_check(
-                    unnest_subqueries(plan)?,
-                    self.state.config_options(),
-                    |_, _| {},
-                )
-            });
-            let schema = rename_columns(query, plan.map_err(convert_error)?.schema().as_arrow());
-            Ok(Description {
-                parameter_types: types.into_iter().flatten().collect(),
-                schema,
-                ambiguity_error,
-            })
+        let create_typer = || Typer::for_types(session, &types);
+        let pinning = pin_tables(session, query, &create_typer, tables);
+        run_with_limits(session, query, pinning, async |sources| {
+            self.describe_pinned(session, query, &types, &sources).map_err(convert_error)
         })
         .await
     }
@@ -156,28 +99,18 @@ impl SqlPlanner {
         let mut session = session.clone();
         session.set_start_times(Some(session.get_start_times()));
         let session = &session;
-        let binder = Binder::for_values(session, parameters).map_err(convert_error)?;
         let create_typer = || Typer::for_values(session, parameters);
-        let pinning = pin_tables(self.state, session, query, binder.clone(), &create_typer, tables);
+        let pinning = pin_tables(session, query, &create_typer, tables);
         run_with_limits(session, query, pinning, |sources| async move {
-            let (plan, columns, has_deferred_error) = if bind::is_enabled() {
-                let mut binder =
-                    bind::Binder::new(create_typer().map_err(convert_error)?, &sources);
+            let (BoundQuery { plan, columns }, has_deferred_error) = {
+                let mut binder = Binder::new(create_typer().map_err(convert_error)?, &sources);
                 let bound = binder.bind_statement(&query.0.tree).map_err(convert_error)?;
-                (bound.plan, Some(bound.columns), binder.typer.has_deferred_error())
-            } else {
-                let plan =
-                    self.create_logical_plan(query, &sources, &binder).map_err(convert_error)?;
-                (plan, None, binder.has_deferred_error())
+                (bound, binder.typer.has_deferred_error())
             };
             let plan = unnest_subqueries(plan).map_err(convert_error)?;
             let mut state = self.state.clone();
             state.mark_start_execution();
             if has_deferred_error {
-                let raise_deferred_errors = match bind::is_enabled() {
-                    true => crate::types::raise_deferred_errors,
-                    false => raise_deferred_errors,
-                };
                 let optimized = state.optimize(&plan).map_err(convert_error)?;
                 optimized
                     .apply_with_subqueries(|node| node.apply_expressions(raise_deferred_errors))
@@ -187,10 +120,7 @@ impl SqlPlanner {
             tables.check_plan(&plan)?;
             let plan = state.query_planner().create_physical_plan(&plan, &state).await;
             let plan = unwrap_plan(&plan.map_err(convert_error)?);
-            let schema = match columns {
-                Some(columns) => name_result_columns(&plan.schema(), &columns),
-                None => rename_columns(query, &plan.schema()),
-            };
+            let schema = name_result_columns(&plan.schema(), &columns);
             Ok(PlannedQuery { schema, plan })
         })
         .await
@@ -205,7 +135,7 @@ impl SqlPlanner {
         types: &[Option<DataType>],
         sources: &TableSources,
     ) -> DataFusionResult<Description> {
-        let mut binder = bind::Binder::new(Typer::for_types(session, types)?, sources);
+        let mut binder = Binder::new(Typer::for_types(session, types)?, sources);
         let bound = binder.bind_statement(&query.0.tree)?;
         let parameter_types = binder.typer.infer_parameter_types();
         let schema = if types.contains(&None) {
@@ -221,19 +151,6 @@ impl SqlPlanner {
             schema,
             ambiguity_error: binder.typer.get_ambiguity_error(),
         })
-    }
-
-    fn create_logical_plan(
-        &self,
-        query: &Query,
-        tables: &TableSources,
-        binder: &Arc<Binder>,
-    ) -> DataFusionResult<LogicalPlan> {
-        let context = QueryContext::new(self.state, tables, binder);
-        let plan = binder.bind_keys(context.plan_tree(materialize_view_readers(query, tables))?)?;
-        let plan = binder.decode_json_columns(plan)?;
-        check_dimensions(&plan)?;
-        project_volatile_calls(adapt_inexact_results(plan)?, "volatile")
     }
 }
 
@@ -258,14 +175,5 @@ async fn run_with_limits<T, F: Future<Output = Result<T>>>(
 fn name_result_columns(schema: &Schema, columns: &[OutputColumn]) -> SchemaRef {
     let fields = schema.fields().iter().zip(columns);
     let fields = fields.map(|(field, column)| field.as_ref().clone().with_name(&column.name));
-    Arc::new(Schema::new(fields.collect_vec()))
-}
-
-fn rename_columns(query: &Query, schema: &Schema) -> SchemaRef {
-    let fields = schema.fields().iter().map(|field| {
-        let name = query.0.column_names.get(field.name());
-        let name = name.map_or_else(|| get_field_name(field.name()), String::as_str);
-        field.as_ref().clone().with_name(name)
-    });
     Arc::new(Schema::new(fields.collect_vec()))
 }

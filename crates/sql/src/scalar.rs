@@ -6,23 +6,21 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::record_batch::{RecordBatch, RecordBatchOptions};
 use datafusion::common::{DFSchema, Result as DataFusionResult, ScalarValue};
+use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::simplify::SimplifyContext;
-use datafusion::logical_expr::{Expr, lit};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::PhysicalExpr;
-use datafusion::sql::planner::{PlannerContext, SqlToRel};
 use datafusion::sql::sqlparser::ast;
 use shoal_core::Result;
 
-use crate::binder::{Binder, extract_key};
+use crate::bind::Binder;
 use crate::context::get_shared_state;
-use crate::kernels::json::binary::JSONB;
-use crate::kernels::text;
-use crate::provider::QueryContext;
-use crate::syntax::{check_calls, mark_json_expressions, normalize_tree};
 use crate::tables::TableSources;
+use crate::types::keys::extract_key;
+use crate::types::{Bound, Typer};
 use crate::{Session, convert_error};
+use shoal_functions::text;
 
 /// An expression without subqueries or aggregates, which is evaluated one row at a time.
 #[derive(Debug)]
@@ -36,24 +34,17 @@ impl ScalarExpression {
     /// Compiles `expr`, which may name `columns` and `parameters`.
     pub fn compile(
         session: &Session,
-        mut expr: ast::Expr,
+        expr: ast::Expr,
         columns: Vec<Field>,
         parameters: &[ScalarValue],
     ) -> Result<Self> {
-        check_calls(&expr)?;
-        mark_json_expressions(&mut expr);
-        normalize_tree(&mut expr)?;
         let compile = || -> DataFusionResult<Self> {
             let (state, no_tables) = (get_shared_state(), TableSources::default());
-            let binder = Binder::for_catalog_query(session, parameters)?;
-            if columns.iter().any(|column| *column.data_type() == JSONB) {
-                binder.assume_jsonb();
-            }
-            let context = QueryContext::new(state, &no_tables, &binder);
+            let mut typer = Typer::for_values(session, parameters)?;
+            typer.is_in_catalog_query = true;
+            let expr = Binder::new(typer, &no_tables).bind_row_expr(&expr, &columns)?.expr;
             let input_schema = Arc::new(Schema::new(columns));
             let schema = Arc::new(DFSchema::try_from(input_schema.clone())?);
-            let expr =
-                SqlToRel::new(&context).sql_to_expr(expr, &schema, &mut PlannerContext::new())?;
             let simplifier =
                 ExprSimplifier::new(SimplifyContext::builder().with_schema(schema.clone()).build());
             let expr = simplifier.simplify(simplifier.coerce(expr, &schema)?)?;
@@ -91,7 +82,7 @@ pub fn compute_comparison_key(value: &ScalarValue) -> Result<ScalarValue> {
     let compute = || match *value {
         ScalarValue::Float32(float) => Ok(float.map(|it| normalize(it.into())).into()),
         ScalarValue::Float64(float) => Ok(float.map(normalize).into()),
-        _ => match extract_key(lit(value.clone()), &value.data_type())? {
+        _ => match extract_key(Bound::from_value(value.clone()))?.expr {
             Expr::Literal(key, _) => Ok(key),
             key => {
                 let key = get_shared_state().create_physical_expr(key, &DFSchema::empty())?;
@@ -107,12 +98,12 @@ pub fn compute_comparison_key(value: &ScalarValue) -> Result<ScalarValue> {
 
 /// Converts text to values, as a session converts its string literals.
 #[derive(Debug)]
-pub struct LiteralParser(Arc<Binder>);
+pub struct LiteralParser(Typer);
 
 impl LiteralParser {
     /// Creates a parser that reads local times in the time zone of `session`.
     pub fn new(session: &Session) -> Result<Self> {
-        Binder::for_values(session, &[]).map(Self).map_err(convert_error)
+        Typer::for_values(session, &[]).map(Self).map_err(convert_error)
     }
 
     /// Returns the value of `data_type` that `text` denotes.

@@ -16,7 +16,7 @@ use itertools::Itertools;
 use super::from::rename_columns;
 use super::{Binder, BoundQuery, create_invalid_error, wrap_parse_error};
 use crate::optimize::plans::{any_operator, inline_cte, is_volatile};
-use crate::syntax::{collect_mentions, fold_identifier};
+use crate::parse::{collect_mentions, fold_identifier};
 use crate::types::create_unsupported_error;
 
 /// The visible `WITH` queries, from the outermost.

@@ -22,7 +22,7 @@ use crate::dialects::Dialect;
 use crate::optimize::plans::{
     add_filter, create_join, create_projection, grow_stack, list_columns, name_expression,
 };
-use crate::syntax::{fold_identifier, parse_table_mention};
+use crate::parse::{fold_identifier, parse_table_mention};
 use crate::types::create_unsupported_error;
 
 /// A plan, and the `FROM` items that read its columns.

@@ -9,7 +9,7 @@ use shoal_functions::error::wrap_error;
 use super::keys::Targets;
 use super::scope::Clause;
 use super::{Binder, CallKind};
-use crate::syntax::is_distinct_marker;
+use crate::parse::is_distinct_marker;
 use crate::types::create_unsupported_error;
 
 /// As in PostgreSQL.

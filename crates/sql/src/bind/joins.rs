@@ -15,7 +15,7 @@ use super::views::origins::check_column_set;
 use super::{Binder, OutputColumn, create_invalid_error};
 use crate::dialects::Dialect;
 use crate::optimize::plans::create_join;
-use crate::syntax::split_using_list;
+use crate::parse::split_using_list;
 use crate::types::{Bound, create_unsupported_error};
 
 impl Binder<'_> {

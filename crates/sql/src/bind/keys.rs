@@ -14,7 +14,7 @@ use super::scope::Clause;
 use super::views::origins::check_positions;
 use super::{Binder, OutputColumn, create_invalid_error};
 use crate::optimize::plans::get_subquery_mut;
-use crate::syntax::{fold_identifier, fold_object_name};
+use crate::parse::{fold_identifier, fold_object_name};
 use crate::types::keys::get_sorted_value;
 use crate::types::{Bound, Kind, TEXT};
 

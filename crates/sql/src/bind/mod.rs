@@ -48,11 +48,6 @@ use crate::optimize::project_volatile_calls;
 use crate::tables::TableSources;
 use crate::types::{Bound, Typer};
 
-/// Returns whether this binder replaces `SqlToRel`.
-pub(crate) fn is_enabled() -> bool {
-    std::env::var_os("SHOAL_NEW_BINDER").is_some()
-}
-
 /// Binds one statement.
 pub(crate) struct Binder<'a> {
     pub(crate) typer: Typer,

@@ -13,7 +13,7 @@ use super::scope::{Clause, FromItem};
 use super::views::origins::{check_column_set, check_positions};
 use super::{Binder, OutputColumn, create_invalid_error};
 use crate::dialects::Dialect;
-use crate::syntax::{fold_identifier, fold_object_name};
+use crate::parse::{fold_identifier, fold_object_name};
 use crate::types::{Bound, Kind, create_unsupported_error};
 
 /// A qualifier is `[[<database>.]<namespace>.]<table>`.

@@ -22,7 +22,6 @@ pub(crate) struct OutputColumn {
     pub(crate) name: String,
     pub(crate) value: Bound,
     /// Identifies the table's column that only wildcards have passed on as this one.
-    #[allow(dead_code)]
     pub(crate) origin: Option<ColumnOrigin>,
 }
 

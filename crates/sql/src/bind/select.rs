@@ -19,7 +19,7 @@ use super::scope::Clause;
 use super::views::origins::check_column_set;
 use super::{Binder, OutputColumn, create_invalid_error};
 use crate::optimize::plans::add_filter;
-use crate::syntax::get_item_name;
+use crate::parse::get_item_name;
 use crate::types::create_unsupported_error;
 
 /// The clauses after `WHERE`. Their expressions read the `FROM` items and the scope's pending calls.

@@ -21,7 +21,7 @@ use super::scope::Clause;
 use super::{Binder, BoundQuery, OutputColumn};
 use crate::context::get_shared_state;
 use crate::optimize::plans::{add_filter, list_columns};
-use crate::syntax::{fold_identifier, fold_object_name};
+use crate::parse::{fold_identifier, fold_object_name};
 use crate::types::{
     Bound, Kind, SqlType, call_builtin, call_kernel, create_signature_error,
     create_unsupported_error, raise_deferred_errors,

@@ -9,8 +9,8 @@ use shoal_functions::error::wrap_error;
 
 use super::from::{BoundRelation, rename_columns};
 use super::{Binder, BoundQuery, OutputColumn};
-use crate::syntax::fold_identifier;
-use crate::tables::{TableMention, VersionClause};
+use crate::parse::fold_identifier;
+use crate::parse::{TableMention, VersionClause};
 use crate::types::{Bound, Kind, SqlType, create_timestamptz_type, raise_deferred_errors};
 
 impl Binder<'_> {

@@ -15,7 +15,7 @@ use super::keys::Targets;
 use super::scope::PendingCall;
 use super::{Binder, create_invalid_error};
 use crate::optimize::plans::name_expression;
-use crate::syntax::{fold_identifier, get_exclusion};
+use crate::parse::{fold_identifier, get_exclusion};
 
 impl Binder<'_> {
     pub(super) fn define_windows(&mut self, definitions: &[NamedWindowDefinition]) -> Result<()> {

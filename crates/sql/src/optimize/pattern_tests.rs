@@ -12,7 +12,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, Like, LogicalPlan, Operator};
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 
-use crate::kernels::{Kernel, like, regex};
+use shoal_functions::{Kernel, like, regex};
 
 /// It runs after type coercion, and before the optimiser evaluates the tests of two constants.
 #[derive(Debug)]

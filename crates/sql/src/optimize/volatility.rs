@@ -1,21 +1,19 @@
 //! Evaluates each call of a volatile function once for each row, in one place.
 //!
 //! Many rewrites copy or move an expression, which changes the result if it is volatile. So the
-//! [syntax tree](crate::syntax) numbers each call, and here the copies of a call become references
+//! binder numbers each call, and here the copies of a call become references
 //! to one column, projected directly below the operator that reads it. After that, a volatile call
 //! occurs only as a whole expression of a projection, which no rewrite copies or inlines.
 //!
 //! A volatile function has no argument, no effect and no error, so it may be evaluated for a row
 //! that does not need it.
 
-use std::mem;
 use std::sync::Arc;
 
 use datafusion::common::alias::AliasGenerator;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, DFSchemaRef, Result};
+use datafusion::common::{DFSchema, DFSchemaRef, Result};
 use datafusion::functions::math::expr_fn::random;
-use datafusion::logical_expr::builder::unnest_with_options;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
@@ -26,11 +24,11 @@ use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 use itertools::Itertools;
 
 use super::unnesting::convert_values;
-use crate::kernels::volatile::{NUMBERED_CALL, RANDOM_FOR_PAIR};
 use crate::optimize::plans::{
     add_filter, any_expression, any_node, convert_to_subquery, create_projection, get_subquery,
     is_volatile, list_columns, rebuild_aggregate, rename_columns, restore_columns,
 };
+use shoal_functions::volatile::{NUMBERED_CALL, RANDOM_FOR_PAIR};
 
 /// Attaches `number` to the volatile call in `expr`.
 pub(crate) fn attach_number(expr: Expr, number: &Expr) -> Result<Expr> {
@@ -56,7 +54,7 @@ pub(crate) fn project_volatile_calls(plan: LogicalPlan, prefix: &str) -> Result<
             let input = it.input.as_ref().clone();
             rebuild_aggregate(it, input, &[]).map(Transformed::yes)
         }
-        _ => move_above_unnest(operator),
+        _ => Ok(Transformed::no(operator)),
     };
     let plan = plan.transform_up_with_subqueries(prepare)?.data;
     Projector { prefix, names: &AliasGenerator::new() }.rewrite_plan(plan).data()
@@ -365,46 +363,4 @@ fn append_calls(plan: LogicalPlan, mut calls: Vec<(String, Expr)>) -> Result<Log
     });
     let exprs = exprs.into_iter().chain(calls).collect();
     create_projection(input, exprs)
-}
-
-/// DataFusion computes the select items beside `unnest` before it. PostgreSQL computes them for each
-/// row that results, so this moves the volatile ones to the projection above.
-fn move_above_unnest(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    let LogicalPlan::Projection(Projection { expr: outputs, input, schema, .. }) = &plan else {
-        return Ok(Transformed::no(plan));
-    };
-    let LogicalPlan::Unnest(unnest) = &**input else { return Ok(Transformed::no(plan)) };
-    let LogicalPlan::Projection(below) = &*unnest.input else { return Ok(Transformed::no(plan)) };
-    let is_moved = |(column, expr): &(Column, Expr)| {
-        !unnest.exec_columns.contains(column) && any_node(expr, |it| NUMBERED_CALL.is_called_by(it))
-    };
-    let (mut moved, kept): (Vec<_>, Vec<_>) =
-        below.schema.columns().into_iter().zip(below.expr.clone()).partition(is_moved);
-    if moved.is_empty() {
-        return Ok(Transformed::no(plan));
-    }
-    let mut inputs = kept.into_iter().map(|(_, expr)| expr).collect_vec();
-    for (column, expr) in &mut moved {
-        // The columns that the item reads get new names, because a select item may have theirs.
-        let pass_operand = |node: Expr| {
-            if node.try_as_col().is_none() && (get_subquery(&node).is_none() || node.is_volatile())
-            {
-                return Ok(Transformed::no(node));
-            }
-            let name = format!("{}:operand#{}", column.name, inputs.len());
-            inputs.push(node.alias(&name));
-            Ok(Transformed::new(ident(name), true, TreeNodeRecursion::Jump))
-        };
-        *expr = mem::take(expr).unalias().transform_down(pass_operand)?.data;
-    }
-    let inline_item = |node: Expr| {
-        Ok(match moved.iter().find(|(column, _)| node.try_as_col() == Some(column)) {
-            Some((_, expr)) => Transformed::yes(expr.clone()),
-            None => Transformed::no(node),
-        })
-    };
-    let outputs = outputs.iter().map(|it| it.clone().transform_up(inline_item).data());
-    let input = create_projection(below.input.as_ref().clone(), inputs)?;
-    let input = unnest_with_options(input, unnest.exec_columns.clone(), unnest.options.clone())?;
-    rename_columns(input, outputs.try_collect()?, schema, &[]).map(Transformed::yes)
 }

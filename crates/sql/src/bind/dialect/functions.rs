@@ -13,7 +13,7 @@ use super::operands::{OperandRule, get_address};
 use super::{get_string, list_condition_rules};
 use crate::bind::Binder;
 use crate::dialects::Dialect::{self, Spark, Trino};
-use crate::syntax::MAX_NESTING_DEPTH;
+use crate::parse::MAX_NESTING_DEPTH;
 use crate::types::{Bound, SqlType, TEXT, call_kernel};
 
 /// Spark's average of decimals has this many more fractional digits than they have.

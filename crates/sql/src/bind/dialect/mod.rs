@@ -23,7 +23,7 @@ use super::Binder;
 use super::from::BoundRelation;
 use super::scope::Clause;
 use crate::dialects::Dialect::{self, Postgres, Spark, Trino};
-use crate::syntax::states_zone;
+use crate::parse::states_zone;
 use crate::types::{Bound, Kind, SqlType};
 
 impl Binder<'_> {

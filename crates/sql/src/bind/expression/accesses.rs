@@ -7,7 +7,7 @@ use datafusion::sql::sqlparser::ast::{AccessExpr, Expr as Syntax, Ident, Subscri
 
 use super::skip_parentheses;
 use crate::bind::Binder;
-use crate::syntax::fold_identifier;
+use crate::parse::fold_identifier;
 use crate::types::{Bound, create_unsupported_error, refuse_dimensions};
 
 impl Binder<'_> {

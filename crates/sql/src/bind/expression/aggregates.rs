@@ -16,7 +16,7 @@ use super::functions::{get_function_name, inherit_modifier, list_arguments};
 use crate::bind::ordering::parse_sort_options;
 use crate::bind::{Binder, CallKind, create_invalid_error};
 use crate::dialects::Dialect;
-use crate::syntax::get_exclusion;
+use crate::parse::get_exclusion;
 use crate::types::{
     AggregateCall, Bound, Definition, Frame, Function, Resolution, SortKey, Window,
     are_partition_values, create_unsupported_error, list_overloads,

@@ -11,12 +11,16 @@ use shoal_core::ErrorKind;
 use shoal_functions::error::wrap_error;
 
 use crate::bind::{Binder, CallKind, create_invalid_error, wrap_parse_error};
-use crate::syntax::{fold_identifier, fold_object_name, parse_definition};
+use crate::optimize::plans::any_node;
+use crate::parse::{MAX_SQL_BYTES, fold_identifier, fold_object_name, parse_definition};
 use crate::types::{
     Bound, Definition, Kind, Modifier, Resolution, are_partition_values, create_unsupported_error,
     list_overloads,
 };
 
+/// A definition may repeat an argument, so nested calls can grow exponentially. No text has this many
+/// operations without that.
+const MAX_EXPANDED_NODE_COUNT: usize = MAX_SQL_BYTES / 2;
 /// The names of the parameters of `make_interval`, the only function that has named ones.
 const INTERVAL_FIELDS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
 
@@ -156,6 +160,16 @@ impl Binder<'_> {
         let outer_arguments = self.template_arguments.replace(arguments);
         let result = self.bind_expr(&body);
         self.template_arguments = outer_arguments;
+        let mut node_count = 0;
+        let exceeds_limit = |_: &_| {
+            node_count += 1;
+            node_count > MAX_EXPANDED_NODE_COUNT
+        };
+        if result.as_ref().is_ok_and(|value| any_node(&value.expr, exceeds_limit)) {
+            let message =
+                format!("nested calls expand to over {MAX_EXPANDED_NODE_COUNT} operations");
+            return Err(wrap_error(ErrorKind::LimitExceeded, message));
+        }
         result
     }
 

@@ -6,9 +6,10 @@ mod functions;
 mod operators;
 mod predicates;
 
+use arrow::datatypes::Field;
 use datafusion::common::Result;
 use datafusion::logical_expr::expr::Exists;
-use datafusion::logical_expr::{Expr, Operator};
+use datafusion::logical_expr::{Expr, Operator, ident};
 use datafusion::sql::sqlparser::ast::{
     self, CastKind, CeilFloorKind, DateTimeField, Expr as Syntax, TrimWhereField,
 };
@@ -17,9 +18,10 @@ use shoal_core::ErrorKind;
 use shoal_functions::deadline::check_deadline;
 use shoal_functions::error::wrap_error;
 
-use super::Binder;
+use super::scope::FromItem;
+use super::{Binder, OutputColumn};
 use crate::dialects::Dialect;
-use crate::syntax::{COLLATIONS, fold_object_name};
+use crate::parse::{COLLATIONS, fold_object_name};
 use crate::types::{Bound, Kind, SqlType, create_unsupported_error, get_element_name};
 
 const NO_UNIT: CeilFloorKind = CeilFloorKind::DateTimeField(DateTimeField::NoDateTime);
@@ -35,6 +37,17 @@ impl Binder<'_> {
             Dialect::Trino | Dialect::Spark => self.bind_dialect_expr(expr)?,
         };
         Ok(self.attach_spelling(expr, value))
+    }
+
+    /// Binds `expr` outside any query. It may name the `columns` of one row.
+    pub(crate) fn bind_row_expr(&mut self, expr: &Syntax, columns: &[Field]) -> Result<Bound> {
+        let columns = columns.iter().map(|it| {
+            OutputColumn::new(it.name(), Bound::new(ident(it.name()), it.data_type().clone()))
+        });
+        self.get_scope_mut()
+            .items
+            .push(FromItem { columns: columns.collect(), ..FromItem::default() });
+        self.bind_expr(expr)
     }
 
     /// Binds `expr`, which must be a boolean. `construct` names its use in errors.

@@ -15,7 +15,7 @@ use super::functions::{get_function_name, list_arguments};
 use super::{negate_if, skip_parentheses};
 use crate::bind::views::origins::check_positions;
 use crate::bind::{Binder, BoundQuery};
-use crate::syntax::get_packed_list;
+use crate::parse::get_packed_list;
 use crate::types::{Bound, call_function, create_unsupported_error, join_tests};
 
 /// An operand of a comparison.

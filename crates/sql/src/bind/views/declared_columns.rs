@@ -12,10 +12,10 @@ use super::computed_columns::is_computed_column;
 use super::create_stale_error;
 use crate::bind::{Binder, BoundQuery, OutputColumn};
 use crate::dialects::Dialect;
+use crate::tables::views::PinnedView;
 use crate::types::{
     Bound, FIELD_ID_KEY, Kind, SqlType, allow_any_zone, check_field_names, has_no_names,
 };
-use crate::views::PinnedView;
 
 impl Binder<'_> {
     pub(super) fn project_declared_columns(

@@ -10,7 +10,7 @@ use shoal_functions::error::{convert_error, wrap_error};
 
 use super::{Binder, BoundQuery, wrap_parse_error};
 use crate::dialects::Dialect;
-use crate::views::{PinnedView, attach_view_name, check_view_limits};
+use crate::tables::views::{PinnedView, attach_view_name, check_view_limits};
 
 const STALE_MESSAGE: &str = "its query no longer matches its schema";
 

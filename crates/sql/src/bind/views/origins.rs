@@ -12,8 +12,8 @@ use super::create_stale_error;
 use crate::bind::resolution::list_visible_columns;
 use crate::bind::scope::FromItem;
 use crate::bind::{Binder, OutputColumn};
+use crate::tables::views::binding::{MappedColumn, SourceMapping};
 use crate::types::{TEXT, call_kernel};
-use crate::views::binding::{MappedColumn, SourceMapping};
 
 /// A column of a view's source whose schema may have changed.
 #[derive(Clone, Debug)]

@@ -5,21 +5,13 @@
 //! Any rule may derive the dependencies again, so this one runs before each that reads them.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{
     DFSchema, DFSchemaRef, FunctionalDependencies, Result, aggregate_functional_dependencies,
 };
-use datafusion::logical_expr::planner::{
-    PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
-};
 use datafusion::logical_expr::{LogicalPlan, MaterializedCtePlan};
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
-use datafusion::sql::sqlparser::ast::TableFactor;
-
-use crate::binder::expose_join_keys;
-use crate::syntax::is_lateral_scope;
 
 #[derive(Debug)]
 pub(crate) struct RemoveFalseDependencies;
@@ -67,47 +59,6 @@ fn correct_operator(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         _ => false,
     };
     Ok(Transformed::new_transformed(plan, is_changed))
-}
-
-/// Hides the dependencies of each `FROM` item from the SQL planner, which adds to `GROUP BY` every
-/// column that the keys seem to determine. Also hides the `USING` joins inside the item.
-#[derive(Debug, Default)]
-pub(crate) struct HideDependencies {
-    /// Set between passing a relation to the other planners and being offered it again.
-    is_delegating: AtomicBool,
-}
-
-impl RelationPlanner for HideDependencies {
-    fn plan_relation(
-        &self,
-        relation: TableFactor,
-        context: &mut dyn RelationPlannerContext,
-    ) -> Result<RelationPlanning> {
-        // A join has only those of its inputs, and the true ones that the binder declares for `USING`.
-        let is_join = matches!(relation, TableFactor::NestedJoin { .. });
-        if is_join || self.is_delegating.fetch_not(Ordering::Relaxed) {
-            return Ok(RelationPlanning::Original(Box::new(relation)));
-        }
-        let plan = match is_lateral_scope(&relation) {
-            true => context.plan(relation)?,
-            false => expose_join_keys(context.plan(relation)?)?,
-        };
-        let plan = clear_dependencies(plan)?.data;
-        Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, None))))
-    }
-}
-
-fn clear_dependencies(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    if plan.schema().functional_dependencies().is_empty() {
-        return Ok(Transformed::no(plan));
-    }
-    let schema = match &mut plan {
-        LogicalPlan::Projection(projection) => &mut projection.schema,
-        LogicalPlan::SubqueryAlias(alias) => &mut alias.schema,
-        _ => return plan.map_children(clear_dependencies)?.map_data(LogicalPlan::recompute_schema),
-    };
-    set_dependencies(schema, FunctionalDependencies::empty())?;
-    Ok(Transformed::yes(plan))
 }
 
 /// Returns whether `schema` had other dependencies.

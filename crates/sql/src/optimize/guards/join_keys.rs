@@ -11,7 +11,7 @@ use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
-use crate::kernels::IDENTITY;
+use shoal_functions::IDENTITY;
 
 #[derive(Debug)]
 pub(crate) struct RenameJoinKeys;

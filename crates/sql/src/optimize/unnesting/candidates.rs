@@ -11,8 +11,8 @@ use datafusion::functions_aggregate::expr_fn::{max, min};
 use datafusion::logical_expr::{Aggregate, LogicalPlan, Operator};
 
 use super::outer_rows::JoinInput;
-use crate::kernels::floats;
 use crate::optimize::plans::{list_columns, rename_columns};
+use shoal_functions::floats;
 
 /// Keeps the rows of `input` that can decide `value <operator> ANY (input)`, or `EXISTS`. Those are its
 /// distinct rows or, for an ordering, one NULL and the extreme among those equal in all other columns.

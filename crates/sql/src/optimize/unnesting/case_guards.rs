@@ -7,8 +7,8 @@ use datafusion::functions::expr_fn::nullif;
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, lit, try_cast};
 use shoal_functions::fallibility::can_node_fail;
 
-use crate::kernels::{fallible, find_kernel};
 use crate::optimize::plans::{any_node, contains_subquery};
+use shoal_functions::{fallible, find_kernel};
 
 /// Returns an expression that never fails, and that equals `test` in each row for which that does not
 /// fail. Its value in the other rows does not matter: they fail in the `CASE`, or never reach it.

@@ -12,7 +12,6 @@ use datafusion::logical_expr::{LogicalPlan, MaterializedCte, MaterializedCtePlan
 use super::domain::get_work_table_name;
 use super::references::{check_correlated_cte, is_correlated};
 use crate::optimize::plans::{any_operator, grow_stack};
-use crate::syntax::is_cte_name;
 use shoal_functions::deadline::check_deadline;
 
 pub(super) fn hoist_ctes(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -38,14 +37,7 @@ impl CteHoister {
                 return self.rewrite_definition(definition);
             }
             let mut rewrite = |child| self.rewrite_plan(child).map(Transformed::yes);
-            let plan = plan.map_children(&mut rewrite)?.data.map_subqueries(rewrite).data()?;
-            if matches!(&plan, LogicalPlan::SubqueryAlias(it) if is_cte_name(it.alias.table()))
-                && !plan.all_out_ref_exprs().is_empty()
-                && is_correlated(&plan)?
-            {
-                check_correlated_cte(&plan)?;
-            }
-            Ok(plan)
+            plan.map_children(&mut rewrite)?.data.map_subqueries(rewrite).data()
         })
     }
 
@@ -56,7 +48,9 @@ impl CteHoister {
             return self.rewrite_plan(continuation);
         }
         let cte = Arc::new(self.rewrite_plan(Arc::unwrap_or_clone(cte))?);
-        if !is_correlated(&cte)? && !self.scans_enclosing_cte(&cte) {
+        if is_correlated(&cte)? {
+            check_correlated_cte(&cte)?;
+        } else if !self.scans_enclosing_cte(&cte) {
             self.definitions.push(MaterializedCte { id, name, cte, continuation: Arc::default() });
             return self.rewrite_plan(continuation);
         }

@@ -11,9 +11,9 @@ use datafusion::functions_aggregate::expr_fn::first_value;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
 
 use super::{NAME_PREFIX, Unnester, create_unsupported_error};
-use crate::kernels::floats::contains_floats;
-use crate::kernels::lists::ENCODE_KEY;
 use crate::optimize::plans::{convert_columns, create_projection, name_expression};
+use shoal_functions::floats::contains_floats;
+use shoal_functions::lists::ENCODE_KEY;
 
 /// The columns by which a row states the parameter values that it was computed for.
 #[derive(Clone)]

@@ -20,12 +20,12 @@ use super::candidates::reduce_candidates;
 use super::case_guards::create_guard;
 use super::create_unsupported_error;
 use super::outer_rows::{JoinInput, OuterRows};
-use crate::error::wrap_error;
-use crate::kernels::lists;
 use crate::optimize::plans::{
     any_node, any_operator, contains_subquery, create_join, create_projection, evaluate_integer,
     get_subquery, has_at_most_one_row, is_null_literal, list_columns,
 };
+use shoal_functions::error::wrap_error;
+use shoal_functions::lists;
 
 /// A test for a row of `subquery` whose columns compare with `values` by `operator`.
 ///

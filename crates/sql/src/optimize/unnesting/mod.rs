@@ -40,17 +40,15 @@ use shoal_core::ErrorKind;
 pub(crate) use self::lateral::convert_values;
 use self::lateral::{filter_before_lateral_join, is_lateral, limit_before_lateral_join};
 use self::outer_rows::OuterRows;
-pub(crate) use self::references::reads_schema;
-use self::references::{
-    check_aggregate_levels, check_cte_references, check_resolved, expose_sort_columns,
-};
+use self::references::check_resolved;
+use self::references::reads_schema;
 use super::plans::{
     add_filter, any_expression, any_operator, contains_subquery, create_projection, get_subquery,
     grow_stack, has_subquery, list_columns, may_restrict_join_key, name_expression,
     rebuild_aggregate, rename_columns, restore_columns,
 };
-use crate::error::wrap_error;
 use shoal_functions::deadline::check_deadline;
+use shoal_functions::error::wrap_error;
 
 /// Starts the name of every column that unnesting adds.
 const NAME_PREFIX: &str = "subquery#";
@@ -61,10 +59,7 @@ pub(crate) fn unnest_subqueries(plan: LogicalPlan) -> Result<LogicalPlan> {
     if !any_operator(&plan, |operator| any_expression(operator, is_nested)) {
         return Ok(plan);
     }
-    check_aggregate_levels(&plan)?;
-    check_cte_references(&plan, &[])?;
     let unnester = Unnester::default();
-    let plan = plan.transform_up_with_subqueries(|it| expose_sort_columns(it, &unnester)).data()?;
     let plan = unnester.unnest_plan(ctes::hoist_ctes(plan)?)?;
     check_resolved(&plan)?;
     Ok(plan)

@@ -9,16 +9,14 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, DFSchemaRef, Result};
-use datafusion::logical_expr::{Expr, LogicalPlan, Sort};
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use shoal_core::ErrorKind;
 
 use super::{NAME_PREFIX, Unnester, create_unsupported_error};
-use crate::error::wrap_error;
 use crate::optimize::plans::{
-    any_expression, any_node, any_operator, create_projection, get_subquery, get_subquery_mut,
-    grow_stack, has_subquery, is_volatile, name_expression, restore_columns,
+    any_expression, any_node, any_operator, get_subquery, get_subquery_mut, grow_stack, is_volatile,
 };
-use crate::syntax::is_cte_name;
+use shoal_functions::error::wrap_error;
 
 /// Receives the column that a reference means, and may return another for it.
 type Redirect<'a> = dyn FnMut(&Column) -> Option<Column> + 'a;
@@ -221,92 +219,6 @@ pub(super) fn convert_to_references(expr: Expr, schema: &DFSchema) -> Result<Exp
         }))
     };
     expr.transform_up(convert).data()
-}
-
-/// Passes the columns that only a subquery in `ORDER BY` reads through the select list.
-pub(super) fn expose_sort_columns(
-    plan: LogicalPlan,
-    unnester: &Unnester,
-) -> Result<Transformed<LogicalPlan>> {
-    if let LogicalPlan::Sort(sort) = &plan
-        && let LogicalPlan::Projection(select) = &*sort.input
-        && has_subquery(&plan)
-    {
-        let (mut missing, mut keys) = (Parameters::default(), sort.expr.clone());
-        for key in &mut keys {
-            let expose = |mut node: Expr| {
-                if let Some(nested) = get_subquery_mut(&mut node) {
-                    let (plan, scopes) = (nested.subquery.as_ref(), [Arc::clone(&select.schema)]);
-                    let plan = redirect_plan(plan.clone(), &scopes, &[], &mut |column| {
-                        let is_missing = has_column(select.input.schema(), column);
-                        is_missing.then(|| missing.add_column(column, unnester))
-                    })?;
-                    nested.subquery = Arc::new(plan);
-                }
-                Ok(Transformed::yes(node))
-            };
-            key.expr = key.expr.clone().transform_up(expose)?.data;
-        }
-        let copies = missing.columns.into_iter().zip(missing.names);
-        let copies = copies.map(|(column, name)| name_expression(Expr::Column(column), name));
-        let exprs = select.expr.iter().cloned().chain(copies).collect();
-        let input = Arc::new(create_projection(select.input.as_ref().clone(), exprs)?);
-        let sort = LogicalPlan::Sort(Sort { expr: keys, input, fetch: sort.fetch });
-        return restore_columns(sort, &select.schema).map(Transformed::yes);
-    }
-    Ok(Transformed::no(plan))
-}
-
-/// In SQL, an aggregate of outer columns only belongs to the outer query. DataFusion would compute
-/// it over the rows of the subquery.
-pub(super) fn check_aggregate_levels(plan: &LogicalPlan) -> Result<()> {
-    let check_operator = |operator: &LogicalPlan| {
-        if let LogicalPlan::Aggregate(aggregate) = operator {
-            for call in &aggregate.aggr_expr {
-                let mut is_correlated = false;
-                redirect_expression(call.clone(), &[], &[], &mut |_| {
-                    is_correlated = true;
-                    None
-                })?;
-                if is_correlated && !reads_schema(call, aggregate.input.schema())? {
-                    let construct = "an aggregate in a subquery that reads only outer columns";
-                    return Err(create_unsupported_error(construct));
-                }
-            }
-        }
-        Ok(TreeNodeRecursion::Continue)
-    };
-    plan.apply_with_subqueries(check_operator).map(drop)
-}
-
-/// A `WITH` query is copied to each reference, where a table of a nested query can hide one of its
-/// outer columns. The plan does not show which of the two was meant.
-pub(super) fn check_cte_references(
-    plan: &LogicalPlan,
-    scopes: &[DFSchemaRef],
-) -> Result<TreeNodeRecursion> {
-    let is_cte = matches!(plan, LogicalPlan::SubqueryAlias(it) if is_cte_name(it.alias.table()));
-    if is_cte && scopes.len() > 1 {
-        let mut ambiguous_name = None;
-        redirect_plan(plan.clone(), &[], &[], &mut |column| {
-            if scopes.iter().filter(|scope| has_column(scope, column)).count() > 1 {
-                ambiguous_name = Some(column.flat_name());
-            }
-            None
-        })?;
-        if let Some(name) = ambiguous_name {
-            let construct =
-                format!("reading {name:?} in WITH while two outer tables have that name");
-            return Err(create_unsupported_error(&construct));
-        }
-    }
-    let inputs = plan.inputs().into_iter().map(|input| Arc::clone(input.schema()));
-    let inner_scopes: Vec<_> = scopes.iter().cloned().chain(inputs).collect();
-    for (index, input) in plan.inputs().into_iter().enumerate() {
-        let sibling_count = if let LogicalPlan::Join(_) = plan { index } else { 0 };
-        grow_stack(|| check_cte_references(input, &inner_scopes[..scopes.len() + sibling_count]))?;
-    }
-    plan.apply_subqueries(|subquery| check_cte_references(subquery, &inner_scopes))
 }
 
 /// A `WITH` query that reads an outer column is not materialised, so its evaluations must agree.

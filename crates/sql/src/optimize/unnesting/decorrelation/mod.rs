@@ -29,12 +29,12 @@ use super::domain::{Bindings, create_domain, encode_key};
 use super::lateral::{convert_values, filter_before_lateral_join};
 use super::references::{Parameters, check_correlated_cte};
 use super::{Unnester, create_unsupported_error};
-use crate::kernels::floats;
 use crate::optimize::plans::{
     add_filter, contains_subquery, create_join, fill_default_row, grow_stack, inline_cte,
     is_null_literal, list_columns, rename_columns, replace_columns, simplify_expression,
 };
 use shoal_functions::deadline::check_deadline;
+use shoal_functions::floats;
 
 static OPTIMIZER_CONTEXT: LazyLock<OptimizerContext> = LazyLock::new(OptimizerContext::new);
 

@@ -13,8 +13,8 @@ use datafusion::logical_expr::builder::unnest_with_options;
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, SortExpr, Unnest, cast, lit};
 
 use super::{Decorrelator, Relation};
-use crate::kernels::series;
 use crate::optimize::plans::{add_window, find_order_source, list_columns};
+use shoal_functions::series;
 
 impl Decorrelator<'_> {
     /// As [`Self::decorrelate`], but this also records the order of an uncorrelated `input`.

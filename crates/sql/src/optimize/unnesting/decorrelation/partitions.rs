@@ -17,12 +17,12 @@ use itertools::Itertools;
 use shoal_core::ErrorKind;
 
 use super::{Decorrelator, Relation, split_key_condition};
-use crate::error::wrap_error;
 use crate::optimize::plans::{
     add_filter, add_sort, add_window, convert_columns, evaluate_integer, list_columns,
     rebuild_aggregate, restore_columns,
 };
 use crate::optimize::unnesting::{Unnester, create_unsupported_error};
+use shoal_functions::error::wrap_error;
 
 /// Without an `ORDER BY` of their own, these aggregates depend on the order of their input.
 const ORDER_DEPENDENT_AGGREGATES: [&str; 6] =

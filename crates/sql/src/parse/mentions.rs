@@ -1,0 +1,176 @@
+//! Finds the tables that a query reads, and refuses every clause that would write or lock.
+
+use std::collections::VecDeque;
+use std::ops::ControlFlow;
+
+use datafusion::common::TableReference;
+use datafusion::sql::sqlparser::ast::{self, Select, TableFactor, Visitor};
+use shoal_core::{Error, ErrorKind, Result};
+use shoal_traversal::Visit;
+
+use super::commands::create_read_only_error;
+use super::{
+    break_on_error, create_unsupported_error, fold_identifier, fold_object_name, time_travel,
+};
+
+/// A table as a query names it.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct TableMention {
+    /// Identifies this name and version among those of one text.
+    pub(crate) reference: TableReference,
+    pub(crate) database: Option<String>,
+    pub(crate) namespace: Option<String>,
+    pub(crate) name: String,
+    pub(crate) version: Option<VersionClause>,
+}
+
+impl TableMention {
+    /// Fails if the name starts with a database other than the session's `database`.
+    pub(crate) fn check_database(&self, database: &str) -> Result<()> {
+        let Some(other) = self.database.as_deref().filter(|name| *name != database) else {
+            return Ok(());
+        };
+        let message = format!(
+            "catalog {other:?} does not exist: omit it, or name this session's database {database:?}"
+        );
+        Err(Error::new(ErrorKind::UndefinedTable, message))
+    }
+}
+
+/// A time travel clause whose expression is not yet evaluated.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum VersionClause {
+    Snapshot(ast::Expr),
+    Timestamp(ast::Expr),
+}
+
+/// Returns the distinct tables in `tree`, without the `WITH` queries that it defines.
+pub(crate) fn collect_mentions(tree: &ast::Query) -> Result<Vec<TableMention>> {
+    let mut collector = MentionCollector::default();
+    tree.visit(&mut collector).break_value().map_or(Ok(collector.mentions), Err)
+}
+
+/// Parses `[[<database>.]<namespace>.]<table>` and its version. Returns `None` for any other `factor`.
+pub(crate) fn parse_table_mention(factor: &TableFactor) -> Result<Option<TableMention>> {
+    let TableFactor::Table { name, args, .. } = factor else { return Ok(None) };
+    let mut version = args.as_ref().and_then(|list| time_travel::decode_clause(&list.args));
+    if args.is_some() && version.is_none() {
+        return Ok(None);
+    }
+    let parts = fold_object_name(name);
+    let mut identifiers = name.0.iter().filter_map(|part| part.as_ident());
+    if identifiers.any(|identifier| identifier.quote_style == Some('\''))
+        || parts.iter().any(|part| part.contains('/') || part == ".." || part == ".")
+    {
+        let message =
+            format!("cannot read the path {name}: only tables in the catalog are allowed");
+        return Err(Error::new(ErrorKind::ReadOnly, message));
+    }
+    let mut reference = match parts.iter().map(String::as_str).collect::<Vec<_>>()[..] {
+        [table] => TableReference::bare(table),
+        [namespace, table] => TableReference::partial(namespace, table),
+        [database, namespace, table] => TableReference::full(database, namespace, table),
+        _ => {
+            return Err(Error::new(ErrorKind::Syntax, format!("{name} has too many dotted names")));
+        }
+    };
+    let [database, namespace] =
+        [reference.catalog(), reference.schema()].map(|it| it.map(str::to_owned));
+    let name = reference.table().to_owned();
+    if let Some(clause) = &mut version {
+        let (kind, operand) = match clause {
+            VersionClause::Snapshot(operand) => ("VERSION", operand),
+            VersionClause::Timestamp(operand) => ("TIMESTAMP", operand),
+        };
+        time_travel::keep_stated_zones(operand);
+        // No table's name has a slash.
+        reference =
+            TableReference::bare(format!("{}/{kind}/{operand}", reference.to_quoted_string()));
+    }
+    Ok(Some(TableMention { reference, database, namespace, name, version }))
+}
+
+#[derive(Default)]
+struct MentionCollector {
+    /// One for each enclosing query.
+    scopes: Vec<CteScope>,
+    mentions: Vec<TableMention>,
+}
+
+/// Without `RECURSIVE`, a `WITH` query is visible only after its own definition.
+#[derive(Default)]
+struct CteScope {
+    visible_names: Vec<String>,
+    pending_names: VecDeque<String>,
+}
+
+impl MentionCollector {
+    fn visit_factor(&mut self, factor: &TableFactor) -> Result<()> {
+        let Some(mention) = parse_table_mention(factor)? else {
+            return check_table_function(factor);
+        };
+        let is_cte = mention.namespace.is_none()
+            && self.scopes.iter().any(|scope| scope.visible_names.contains(&mention.name));
+        if is_cte && mention.version.is_some() {
+            return Err(create_unsupported_error("time travel on a WITH query"));
+        }
+        if !is_cte && !self.mentions.contains(&mention) {
+            self.mentions.push(mention);
+        }
+        Ok(())
+    }
+}
+
+fn check_table_function(factor: &TableFactor) -> Result<()> {
+    if let TableFactor::Table { name, .. } | TableFactor::Function { name, .. } = factor
+        && fold_object_name(name).last().is_some_and(|name| name == "query_result")
+    {
+        let message = "query_result must be used as SELECT * FROM query_result('<query ID>')";
+        return Err(Error::new(ErrorKind::Unsupported, message));
+    }
+    Ok(())
+}
+
+impl Visitor for MentionCollector {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<Error> {
+        if !query.locks.is_empty() {
+            return ControlFlow::Break(create_read_only_error("SELECT with a row lock"));
+        }
+        let mut scope = CteScope::default();
+        if let Some(with) = &query.with {
+            let names = with.cte_tables.iter().map(|cte| fold_identifier(&cte.alias.name));
+            match with.recursive {
+                true => scope.visible_names.extend(names),
+                false => scope.pending_names.extend(names),
+            }
+        }
+        self.scopes.push(scope);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &ast::Query) -> ControlFlow<Error> {
+        self.scopes.pop();
+        // A query's `WITH` queries are its first subqueries to be visited, in order.
+        if let Some(parent) = self.scopes.last_mut() {
+            parent.visible_names.extend(parent.pending_names.pop_front());
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Error> {
+        match select.into {
+            Some(_) => ControlFlow::Break(create_read_only_error("SELECT INTO")),
+            None => ControlFlow::Continue(()),
+        }
+    }
+
+    fn pre_visit_statement(&mut self, _: &ast::Statement) -> ControlFlow<Error> {
+        ControlFlow::Break(create_read_only_error("a data-modifying statement in WITH"))
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<Error> {
+        break_on_error(self.visit_factor(factor))
+    }
+}

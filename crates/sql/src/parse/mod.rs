@@ -1,0 +1,247 @@
+//! From text to [`Statement`]s. Everything that can be decided without a table's schema is
+//! decided here, once per prepared statement.
+
+mod catalog_queries;
+mod column_names;
+mod commands;
+mod copy;
+mod cursors;
+mod dialect;
+mod escapes;
+mod expansion;
+mod fixed_text;
+mod grammar;
+mod keywords;
+mod limits;
+mod listings;
+mod long_lists;
+mod mentions;
+mod outer_clauses;
+mod parser_steps;
+mod statement;
+mod subqueries;
+mod time_travel;
+mod tokens;
+mod tree_size;
+mod views;
+mod windows;
+
+use std::mem;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast::{self, Ident};
+use datafusion::sql::sqlparser::dialect::Dialect;
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+use shoal_core::{Error, ErrorKind, Result};
+
+pub use self::column_names::get_item_name;
+pub use self::commands::quote_identifier;
+pub use self::limits::{MAX_NESTING_DEPTH, MAX_SQL_BYTES};
+pub(crate) use self::long_lists::get_packed_list;
+pub(crate) use self::mentions::{
+    TableMention, VersionClause, collect_mentions, parse_table_mention,
+};
+use self::statement::ParsedQuery;
+pub use self::statement::{CopyFormat, CopyOptions, CursorCommand, Query, Reattach, Statement};
+pub(crate) use self::time_travel::states_zone;
+pub(crate) use self::tokens::{COLLATIONS, is_distinct_marker, split_using_list};
+pub(crate) use self::views::{ViewQuery, parse_view_query};
+pub(crate) use self::windows::get_exclusion;
+use crate::dialects;
+
+const DIALECT: dialect::ShoalDialect = dialect::ShoalDialect;
+
+/// Parses statements that are separated by semicolons. Blank or comment-only text has none.
+pub fn parse(sql: &str) -> Result<Vec<Statement>> {
+    let mut statements = Vec::new();
+    visit_statements(sql, |statement, _| {
+        statements.push(statement);
+        Ok(())
+    })?;
+    Ok(statements)
+}
+
+/// Like [`parse`], but passes each statement and its text to `visit` before it parses the next.
+pub fn visit_statements(
+    sql: &str,
+    mut visit: impl FnMut(Statement, &str) -> Result<()>,
+) -> Result<()> {
+    let tokens = escapes::tokenize_with_escapes(sql)?;
+    let mut cursor = TextCursor { rest: sql, location: Location::new(1, 1) };
+    for tokens in tokens.split(|token| token.token == Token::SemiColon) {
+        let (Some(first), Some(last)) = (tokens.first(), tokens.last()) else { continue };
+        cursor.advance_to(first.span.start);
+        let text = cursor.advance_to(last.span.end);
+        let packed = long_lists::pack_lists(tokens).map(|tokens| parse_with_stack(&tokens, text));
+        let statement = match packed.transpose()? {
+            // A catalog query's tree is interpreted as it was written.
+            Some(statement) if !statement.get_query().is_some_and(Query::is_catalog_query) => {
+                statement
+            }
+            _ => parse_with_stack(tokens, text)?,
+        };
+        visit(statement, text)?;
+    }
+    Ok(())
+}
+
+/// Omits white space and comments.
+fn tokenize(dialect: &dyn Dialect, sql: &str) -> Result<Vec<TokenWithSpan>> {
+    limits::check_length(sql)?;
+    let mut tokens = Tokenizer::new(dialect, sql)
+        .tokenize_with_location()
+        .map_err(|error| convert_parser_error(error.into()))?;
+    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    Ok(tokens)
+}
+
+fn parse_with_stack(tokens: &[TokenWithSpan], text: &str) -> Result<Statement> {
+    let stack_bytes = limits::estimate_parser_stack_bytes(tokens)?;
+    stacker::maybe_grow(stack_bytes, stack_bytes, || parse_statement(tokens, text))
+}
+
+fn parse_statement(tokens: &[TokenWithSpan], text: &str) -> Result<Statement> {
+    if let Some(copy) = copy::parse_copy(tokens, text)? {
+        return Ok(copy);
+    }
+    commands::refuse_writing_keyword(&tokens[0].token)?;
+    if let Some(fetch) = cursors::parse_fetch(tokens) {
+        return fetch;
+    }
+    if let Some(set) = commands::parse_set_schema(tokens) {
+        return Ok(set);
+    }
+    if let Some(listing) = listings::parse_listing(tokens, text)? {
+        return Ok(listing);
+    }
+    commands::convert_statement(parse_tree(tokens)?, text)
+}
+
+fn parse_tree(tokens: &[TokenWithSpan]) -> Result<ast::Statement> {
+    limits::check_bracket_depth(tokens)?;
+    parser_steps::run_with_step_limit(tokens.len(), || run_parser(tokens))
+}
+
+fn run_parser(tokens: &[TokenWithSpan]) -> Result<ast::Statement> {
+    let tokens = windows::rewrite_exclusions(tokens::rewrite_tokens(tokens)?);
+    let tokens = subqueries::wrap_listed_subqueries(tokens);
+    let mut parser = create_parser(time_travel::rewrite_clauses(&tokens)?);
+    let statement = parser.parse_statement().map_err(convert_parser_error)?;
+    parser.expect_token(&Token::EOF).map_err(convert_parser_error)?;
+    Ok(statement)
+}
+
+/// Parses the SQL definition of a function.
+pub(crate) fn parse_definition(body: &str) -> Result<ast::Expr> {
+    let parsed = Parser::new(&DIALECT).try_with_sql(body).and_then(|mut it| it.parse_expr());
+    parsed.map_err(|error| Error::internal(format!("{body}: {error}")))
+}
+
+fn create_query(tree: Box<ast::Query>, text: &str) -> Result<Query> {
+    create_translated_query(tree, text, dialects::Dialect::Postgres)
+}
+
+/// `dialect` is the one from which `tree` was translated.
+fn create_translated_query(
+    mut tree: Box<ast::Query>,
+    text: &str,
+    dialect: dialects::Dialect,
+) -> Result<Query> {
+    let size = limits::check_tree(&mut tree)?;
+    let stack_bytes = size.estimate_planner_stack_bytes();
+    stacker::maybe_grow(stack_bytes, stack_bytes, || {
+        if dialect == dialects::Dialect::Postgres {
+            grammar::check_grammar(&tree)?;
+            outer_clauses::merge_outer_clauses(&mut tree);
+        }
+        let is_catalog_query = catalog_queries::is_catalog_query(&tree);
+        let tables = match is_catalog_query {
+            true => catalog_queries::adapt_fixed_text(&mut tree).map(|()| Vec::new())?,
+            false => collect_mentions(&tree)?,
+        };
+        Ok(Query(Arc::new(ParsedQuery {
+            text: text.to_owned(),
+            tree,
+            is_catalog_query,
+            tables,
+            parameter_count: size.parameter_count,
+            has_repeated_parameter: size.has_repeated_parameter,
+            stack_bytes,
+        })))
+    })
+}
+
+fn create_parser(tokens: Vec<TokenWithSpan>) -> Parser<'static> {
+    let parser = Parser::new(&DIALECT).with_recursion_limit(limits::PARSER_RECURSION_LIMIT);
+    parser.with_tokens_with_locations(tokens)
+}
+
+fn convert_parser_error(error: ParserError) -> Error {
+    match error {
+        ParserError::TokenizerError(message) | ParserError::ParserError(message) => {
+            let message = match message.rsplit_once(" at Line") {
+                // The rest of this message is the parser's internal form of the token.
+                Some((_, location)) if message.starts_with("No infix") => {
+                    format!("unexpected operator at Line{location}")
+                }
+                _ => message,
+            };
+            Error::new(ErrorKind::Syntax, format!("syntax error: {message}"))
+        }
+        ParserError::RecursionLimitExceeded => limits::create_nesting_error(),
+    }
+}
+
+/// Returns the name that `identifier` denotes: PostgreSQL folds it unless it is quoted.
+pub fn fold_identifier(identifier: &Ident) -> String {
+    match identifier.quote_style {
+        Some(_) => identifier.value.clone(),
+        None => identifier.value.to_ascii_lowercase(),
+    }
+}
+
+/// Returns the names that the parts of `name` denote.
+pub fn fold_object_name(name: &ast::ObjectName) -> Vec<String> {
+    name.0.iter().filter_map(|part| part.as_ident()).map(fold_identifier).collect()
+}
+
+fn take_expr(expr: &mut ast::Expr) -> ast::Expr {
+    mem::replace(expr, ast::Expr::value(ast::Value::Null))
+}
+
+/// Adapts a fallible step to the syntax tree's visitor protocol.
+fn break_on_error(result: Result<()>) -> ControlFlow<Error> {
+    result.err().map_or(ControlFlow::Continue(()), ControlFlow::Break)
+}
+
+fn create_unsupported_error(feature: &str) -> Error {
+    Error::new(ErrorKind::Unsupported, format!("{feature} is not supported"))
+}
+
+/// Maps the tokenizer's lines and columns back to text, in one forward pass.
+struct TextCursor<'a> {
+    rest: &'a str,
+    location: Location,
+}
+
+impl<'a> TextCursor<'a> {
+    /// Returns the text between the cursor and `target`.
+    fn advance_to(&mut self, target: Location) -> &'a str {
+        let mut length = 0;
+        for character in self.rest.chars() {
+            if self.location >= target {
+                break;
+            }
+            length += character.len_utf8();
+            self.location = match character {
+                '\n' => Location::new(self.location.line + 1, 1),
+                _ => Location::new(self.location.line, self.location.column + 1),
+            };
+        }
+        let (passed, rest) = self.rest.split_at(length);
+        self.rest = rest;
+        passed
+    }
+}

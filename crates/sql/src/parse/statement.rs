@@ -1,0 +1,252 @@
+//! The statements that a client may send.
+
+use std::sync::Arc;
+
+use datafusion::common::ScalarValue;
+use datafusion::sql::sqlparser::ast;
+use shoal_core::{Error, ErrorKind, QueryId, Result};
+
+use super::TableMention;
+
+/// One parsed statement. No variant can write, or read outside the catalog.
+#[derive(Clone, Debug)]
+pub enum Statement {
+    /// `SELECT`, `VALUES` or `WITH`.
+    Query(Query),
+    /// `EXPLAIN [ANALYZE] [VERBOSE] <query>`.
+    Explain {
+        /// The query to explain.
+        query: Query,
+        /// Whether the client asked to execute the query.
+        analyze: bool,
+        /// Whether the client asked for more detail.
+        verbose: bool,
+    },
+    /// `COPY (<query>) TO STDOUT`.
+    Copy {
+        /// The query whose rows are sent.
+        query: Query,
+        /// How they are encoded.
+        options: CopyOptions,
+    },
+    /// `SELECT * FROM query_result(<id>)`.
+    Reattach(Reattach),
+    /// `DECLARE`, `FETCH`, `MOVE` or `CLOSE`.
+    Cursor(CursorCommand),
+    /// `SET`, in any of its forms, for [`Session::set`](crate::Session::set).
+    Set {
+        /// The setting, in lower case.
+        name: String,
+        /// The new value.
+        value: String,
+        /// Whether the value lasts only until the transaction ends (`SET LOCAL`).
+        is_local: bool,
+    },
+    /// `RESET` or `SET <name> TO DEFAULT`, for [`Session::reset`](crate::Session::reset).
+    Reset {
+        /// The setting, or `None` for `RESET ALL`.
+        name: Option<String>,
+    },
+    /// `SET LOCAL <name> TO DEFAULT`: resets a setting until the transaction ends.
+    ResetLocal {
+        /// The setting, in lower case.
+        name: String,
+    },
+    /// `SHOW`, for [`Session::show`](crate::Session::show).
+    Show {
+        /// The setting, or `None` for `SHOW ALL`.
+        name: Option<String>,
+    },
+    /// `BEGIN` or `START TRANSACTION`.
+    Begin,
+    /// `COMMIT` or `END`.
+    Commit,
+    /// `ROLLBACK` or `ABORT`.
+    Rollback,
+    /// `COMMIT AND CHAIN` or `ROLLBACK AND CHAIN`, which also start the next transaction.
+    ChainTransaction {
+        /// Whether the statement is `COMMIT`.
+        is_commit: bool,
+    },
+    /// `SAVEPOINT`.
+    Savepoint {
+        /// The new savepoint.
+        name: String,
+    },
+    /// `RELEASE`.
+    ReleaseSavepoint {
+        /// The oldest savepoint to remove.
+        name: String,
+    },
+    /// `ROLLBACK TO`.
+    RollbackToSavepoint {
+        /// The savepoint to return to.
+        name: String,
+    },
+    /// `DEALLOCATE`.
+    Deallocate {
+        /// The prepared statement, or `None` for `DEALLOCATE ALL`.
+        name: Option<String>,
+    },
+    /// `DISCARD ALL`: resets the settings and drops the prepared statements.
+    Discard,
+    /// A statement that has no effect on a read-only engine, such as `UNLISTEN *`.
+    NoOp {
+        /// The command tag to reply with.
+        tag: &'static str,
+    },
+}
+
+impl Statement {
+    /// Returns the query that the statement runs or explains.
+    pub fn get_query(&self) -> Option<&Query> {
+        match self {
+            Self::Query(query)
+            | Self::Explain { query, .. }
+            | Self::Copy { query, .. }
+            | Self::Cursor(CursorCommand::Declare { query, .. }) => Some(query),
+            _ => None,
+        }
+    }
+}
+
+/// The options of `COPY`, with the format's defaults filled in.
+#[derive(Clone, Debug)]
+pub struct CopyOptions {
+    /// The encoding of the rows.
+    pub format: CopyFormat,
+    /// Whether the first line has the column names.
+    pub has_header: bool,
+    /// Separates the values of a line.
+    pub delimiter: u8,
+    /// Represents NULL in a line.
+    pub null_text: String,
+}
+
+/// The `FORMAT` of `COPY`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CopyFormat {
+    /// Lines with backslash escapes.
+    Text,
+    /// Lines with quoted values.
+    Csv,
+    /// Binary values, each after its length.
+    Binary,
+}
+
+/// A statement on a cursor. A cursor moves only forward.
+#[derive(Clone, Debug)]
+pub enum CursorCommand {
+    /// `DECLARE <name> CURSOR [WITH HOLD] FOR <query>`.
+    Declare {
+        /// The cursor.
+        name: String,
+        /// The query whose rows it returns.
+        query: Query,
+        /// Whether it outlives its transaction.
+        is_held: bool,
+    },
+    /// `FETCH` or `MOVE`.
+    Fetch {
+        /// The cursor.
+        name: String,
+        /// The maximum number of rows to advance by.
+        row_count: u64,
+        /// Whether the rows are skipped instead of returned.
+        is_move: bool,
+    },
+    /// `CLOSE`.
+    Close {
+        /// The cursor, or `None` for `CLOSE ALL`.
+        name: Option<String>,
+    },
+}
+
+/// The argument of `query_result`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reattach {
+    /// A literal ID.
+    Id(QueryId),
+    /// `$1`, a text parameter.
+    Parameter,
+}
+
+impl Reattach {
+    /// Returns the ID of the query whose result is requested.
+    pub fn get_query_id(&self, parameters: &[ScalarValue]) -> Result<QueryId> {
+        match (self, parameters.first().and_then(ScalarValue::try_as_str).flatten()) {
+            (Self::Id(id), _) => Ok(*id),
+            (Self::Parameter, Some(text)) => text.parse(),
+            (Self::Parameter, None) => Err(Error::new(
+                ErrorKind::InvalidParameter,
+                "parameter $1 of query_result must be a query ID as text",
+            )),
+        }
+    }
+}
+
+/// A validated read-only query. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Query(pub(crate) Arc<ParsedQuery>);
+
+#[derive(Debug)]
+pub(crate) struct ParsedQuery {
+    pub(crate) text: String,
+
+    pub(crate) tree: Box<ast::Query>,
+    pub(crate) is_catalog_query: bool,
+    pub(crate) tables: Vec<TableMention>,
+
+    pub(crate) parameter_count: usize,
+    pub(crate) has_repeated_parameter: bool,
+    /// An upper bound on the stack that planning uses.
+    pub(crate) stack_bytes: usize,
+}
+
+impl Query {
+    /// Returns the statement as the client wrote it.
+    pub fn get_text(&self) -> &str {
+        &self.0.text
+    }
+
+    /// Returns whether the query names a table. Common table expressions don't count.
+    pub fn has_tables(&self) -> bool {
+        !self.0.tables.is_empty()
+    }
+
+    /// Returns whether the query names a version of a table.
+    pub fn has_time_travel(&self) -> bool {
+        self.0.tables.iter().any(|table| table.version.is_some())
+    }
+
+    /// Returns whether the query may call the function `name`, which is in lower case.
+    pub fn may_call_function(&self, name: &str) -> bool {
+        self.0.text.to_ascii_lowercase().contains(name)
+    }
+
+    /// Returns whether the query's own text may create a `jsonb` value.
+    pub fn may_have_jsonb(&self) -> bool {
+        self.may_call_function("jsonb")
+    }
+
+    /// Returns whether the query is about `pg_catalog` or `information_schema`. Such a query is
+    /// not for [`SqlPlanner`](crate::SqlPlanner).
+    pub fn is_catalog_query(&self) -> bool {
+        self.0.is_catalog_query
+    }
+
+    /// Calls `inspect` with the syntax tree, on a stack that is large enough to recurse over it.
+    pub fn inspect_tree<T>(&self, inspect: impl FnOnce(&ast::Query) -> T) -> T {
+        stacker::maybe_grow(self.0.stack_bytes, self.0.stack_bytes, || inspect(&self.0.tree))
+    }
+
+    /// Returns the highest `n` among the query's `$n`.
+    pub fn get_parameter_count(&self) -> usize {
+        self.0.parameter_count
+    }
+
+    /// Returns whether some `$n` occurs twice. Its first use then decides its type in the others.
+    pub fn has_repeated_parameter(&self) -> bool {
+        self.0.has_repeated_parameter
+    }
+}

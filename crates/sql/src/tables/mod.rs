@@ -1,0 +1,174 @@
+//! From the names in a query to pinned tables.
+
+pub(crate) mod views;
+
+use std::collections::HashMap;
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use async_trait::async_trait;
+use datafusion::catalog::TableProvider;
+use datafusion::common::TableReference;
+use datafusion::logical_expr::LogicalPlan;
+use futures::future::{BoxFuture, join_all};
+use itertools::Itertools;
+use shoal_core::{Error, ErrorKind, Result, TableVersion};
+
+use self::views::binding::{SourceMapping, ViewBinding};
+use self::views::{PinnedView, View};
+use crate::parse::{Query, TableMention};
+
+/// A fully qualified table and its version. It displays as `<namespace>.<name>`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct TableName {
+    /// The namespace, as written or from `search_path`.
+    pub namespace: String,
+    /// The table's name within `namespace`.
+    pub name: String,
+    /// The snapshot to read.
+    pub version: TableVersion,
+}
+
+impl fmt::Display for TableName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}.{}", self.namespace, self.name)
+    }
+}
+
+/// What a [`TableName`] refers to.
+#[derive(Clone)]
+pub enum Relation {
+    /// Rows that can be scanned.
+    Table(Arc<dyn TableProvider>),
+    /// A query, whose tables are resolved in turn.
+    View(Arc<View>),
+}
+
+/// The planner's only access to data.
+#[async_trait]
+pub trait TableResolver: Send + Sync {
+    /// Pins a table or a view. It is called once for each distinct `name` in the text of a query,
+    /// and again for each of its views. All calls for one query must see one state of a table.
+    ///
+    /// A table that does not exist must be [`ErrorKind::UndefinedTable`], so that the next
+    /// namespace in `search_path` is tried.
+    async fn resolve_table(&self, name: &TableName) -> Result<Relation>;
+
+    /// Identifies the resolved table `name` among all that had that name. Returns `None` if the
+    /// selected version has no history of schemas.
+    fn find_evolving_table_id(&self, _name: &TableName) -> Option<u64> {
+        None
+    }
+
+    /// Returns the schemas that the evolving table `name` may have had at the Unix time `millis`, or at any
+    /// time if that is `None`, oldest first. There is none if the table was created later.
+    async fn list_schemas_at(
+        &self,
+        _name: &TableName,
+        _millis: Option<i64>,
+    ) -> Result<Vec<SchemaRef>> {
+        Ok(Vec::new())
+    }
+
+    /// Returns the binding that is stored for [`View::version_hash`], after storing that of `create`
+    /// if there is none.
+    async fn get_or_create_binding(
+        &self,
+        _version_hash: u128,
+        create: BoxFuture<'_, Result<ViewBinding>>,
+    ) -> Result<Arc<ViewBinding>> {
+        create.await.map(Arc::new)
+    }
+
+    /// Returns whether the user may not read `name`, in which case `search_path` skips it.
+    fn is_hidden(&self, _name: &TableName) -> bool {
+        false
+    }
+
+    /// Fails if the optimised `plan` uses a part of a table that cannot be read.
+    fn check_plan(&self, _plan: &LogicalPlan) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// What the names in one query, or in one view, refer to.
+#[derive(Default)]
+pub(crate) struct TableSources {
+    pub(crate) tables: HashMap<TableReference, Arc<dyn TableProvider>>,
+    pub(crate) views: HashMap<TableReference, PinnedView>,
+    /// In a view, the columns of each table or view whose schema may have changed since its creation.
+    pub(crate) mappings: HashMap<TableReference, Arc<SourceMapping>>,
+    /// The resolved name of each entry of `tables`.
+    pub(crate) table_names: HashMap<TableReference, TableName>,
+    /// The namespace of each table or view that is named without one.
+    pub(crate) namespaces: HashMap<String, String>,
+    /// A view's name for the catalog, besides the session's database.
+    pub(crate) catalog_name: Option<String>,
+}
+
+impl TableSources {
+    /// Returns an upper bound on the stack that planning `query` uses, with these views expanded.
+    pub(crate) fn estimate_stack_bytes(&self, query: &Query) -> usize {
+        let views = self.views.values();
+        let view_bytes = views.map(|view| view.sources.estimate_stack_bytes(&view.body.query));
+        query.0.stack_bytes + view_bytes.max().unwrap_or(0)
+    }
+}
+
+/// Resolves `mentions` concurrently, in one round per entry of `search_path` that is needed.
+/// A `view_namespace` replaces `search_path`.
+pub(crate) async fn resolve_tables(
+    mut mentions: Vec<(&TableMention, TableVersion)>,
+    view_namespace: Option<&String>,
+    search_path: &[String],
+    resolver: &dyn TableResolver,
+) -> Result<Vec<(TableReference, TableName, Relation)>> {
+    let mut outcomes = HashMap::new();
+    let mut relations = Vec::new();
+    let mut path_index = 0;
+    while !mentions.is_empty() {
+        let mut names = Vec::new();
+        for (mention, version) in &mentions {
+            let namespace =
+                mention.namespace.as_ref().or(view_namespace).or(search_path.get(path_index));
+            let namespace = namespace.cloned().ok_or_else(|| create_not_found_error(mention))?;
+            names.push(TableName {
+                namespace,
+                name: mention.name.clone(),
+                version: version.clone(),
+            });
+        }
+        let new_names = names.iter().unique().filter(|name| !outcomes.contains_key(*name));
+        let new_names = new_names.cloned().collect_vec();
+        let new_outcomes =
+            join_all(new_names.iter().map(|name| resolver.resolve_table(name))).await;
+        outcomes.extend(new_names.into_iter().zip(new_outcomes));
+
+        let mut unresolved = Vec::new();
+        for ((mention, version), name) in mentions.into_iter().zip(&names) {
+            match &outcomes[name] {
+                Ok(relation) => {
+                    relations.push((mention.reference.clone(), name.clone(), relation.clone()))
+                }
+                Err(error)
+                    if mention.namespace.as_ref().or(view_namespace).is_none()
+                        && (error.kind == ErrorKind::UndefinedTable
+                            || resolver.is_hidden(name)) =>
+                {
+                    unresolved.push((mention, version));
+                }
+                Err(error) => return Err(error.clone()),
+            }
+        }
+        mentions = unresolved;
+        path_index += 1;
+    }
+    Ok(relations)
+}
+
+fn create_not_found_error(mention: &TableMention) -> Error {
+    let message =
+        format!("table {:?} does not exist in any namespace of search_path", mention.name);
+    Error::new(ErrorKind::UndefinedTable, message)
+}
