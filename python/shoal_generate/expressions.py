@@ -58,6 +58,13 @@ _GENERIC_FUNCTIONS = (
     "nullif($SAME, $SAME)",
     "CASE WHEN $BOOLEAN THEN $SAME ELSE $SAME END",
     "CASE WHEN $BOOLEAN THEN $SAME END",
+    "(ARRAY[$SAME, $SAME])[2]",
+)
+# Their scales differ from row to row, so each is rounded, compared or printed.
+_QUOTIENTS = (
+    *("($DECIMAL / nullif($INTEGER, 0))", "($INTEGER / nullif($DECIMAL, 0) / 7)"),
+    *("((ARRAY[$DECIMAL / 3, $DECIMAL])[1] / 7)", "((ROW($DECIMAL / 7, $INTEGER)).f1 / 3)"),
+    *("(coalesce($DECIMAL / 300000, $INTEGER) * 3)", "($DECIMAL / 7 % 2 / 3)"),
 )
 _FUNCTIONS: Templates = {
     Type.INTEGER: (
@@ -66,14 +73,23 @@ _FUNCTIONS: Templates = {
         *("($DECIMAL)::bigint", "extract(month FROM $DATE)::integer"),
         *("extract(hour FROM $TIMESTAMP)::integer", "extract(isodow FROM $TIMESTAMP)::integer"),
         *("extract(hour FROM $TIMESTAMPTZ)::integer", "extract(day FROM $TIMESTAMPTZ)::integer"),
+        *("($SAME / nullif($SAME, 0))", "(ROW($DECIMAL, $SAME)).f2"),
         *(f"($SAME * {constant})" for constant in VOLATILE_CONSTANTS),
     ),
-    Type.TEXT: ("($SAME || $SAME)", "upper($SAME)", "substr($SAME, 1, 2)", "($INTEGER)::text"),
+    Type.TEXT: (
+        "($SAME || $SAME)",
+        "upper($SAME)",
+        "substr($SAME, 1, 2)",
+        "($INTEGER)::text",
+        *(f"{quotient}::text" for quotient in _QUOTIENTS),
+        "to_jsonb(ARRAY[$DECIMAL / 3, $INTEGER])::text",
+    ),
     Type.DECIMAL: (
         "($SAME + $SAME)",
         "($SAME - $INTEGER)",
         "($SAME * 3)",
         "round($SAME, 1)::numeric(20, 2)",
+        *(f"round({quotient}, 2)" for quotient in _QUOTIENTS),
     ),
     Type.FLOAT: ("($SAME + $SAME)", "($SAME * 2)", "abs($SAME)", "($INTEGER)::float8"),
     Type.DATE: (
@@ -99,7 +115,7 @@ _FUNCTIONS: Templates = {
         "($ANY IN ($LITERAL, $LITERAL, $LITERAL, $LITERAL))",
         *("($ANY BETWEEN $LITERAL AND $ANY)", "($INTEGER $COMPARE $DECIMAL)"),
         *("($DATE $COMPARE $TIMESTAMP)", "($DATE $COMPARE $TIMESTAMPTZ)"),
-        "($TIMESTAMP $COMPARE $TIMESTAMPTZ)",
+        *("($TIMESTAMP $COMPARE $TIMESTAMPTZ)", "($DECIMAL / 3 * 3 $COMPARE $DECIMAL)"),
         *("($TEXT LIKE 'a%')", "($TEXT NOT LIKE '%b')"),
         "(ARRAY[$FLOAT, $FLOAT] $COMPARE ARRAY[$FLOAT, $FLOAT])",
         "(ARRAY[($TEXT)::text, $TEXT] $COMPARE ARRAY[($TEXT)::text])",
@@ -117,6 +133,7 @@ _AGGREGATES: Templates = {
     Type.TEXT: (
         *["min($SAME)$FILTER", "max($SAME)$FILTER"] * 2,
         "(min(ARRAY[$SAME, $SAME])$FILTER)[2]",
+        *("(avg($DECIMAL)$FILTER / 3)::text", "(sum($DECIMAL / 7)$FILTER)::text"),
         # A few such intervals exceed 64 bits of nanoseconds.
         "(sum($INTEGER % 9 * INTERVAL '1 month -2 days 300000 hours')$FILTER)::text",
         "(avg($INTEGER % 9 * INTERVAL '1 day 300000 hours')$FILTER)::text",

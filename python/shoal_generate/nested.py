@@ -28,7 +28,13 @@ _OPERATORS = (
     " FROM {source} n",
 )
 _CONDITIONS = (
-    *("(n.r).k > 0", "(n.r).s = 'a'", "(n.r).k IS NULL", "n.r IS NULL", "n.r IS NOT NULL"),
+    *(
+        "(n.r).k > 0",
+        "(n.r).s = 'a'",
+        "(n.r).k IS NULL",
+    ),
+    # The test of a stored struct is of its value, and in PostgreSQL of its fields.
+    *("{nullif(num_nulls(}n.r{), 1)} IS NULL", "{nullif(num_nulls(}n.r{), 1)} IS NOT NULL"),
     *("n.k = ANY (n.a)", "1 <> ALL (n.a)", "n.a IS NULL", "n.a[1] = 1", "cardinality(n.l) > 1"),
     *("n.a && ARRAY[1, 2]::bigint[]", "n.a @> ARRAY[n.k]", "n.r = n.l[1]"),
     "EXISTS (SELECT FROM unnest(n.l) e WHERE e.k = n.k)",
@@ -69,7 +75,7 @@ def generate_nested_query(chooser: Chooser) -> tuple[list[Expression], str]:
 
     source = NESTED_TABLE.name
     for operator in chooser.repeat(0, 2, generate_operator):
-        source = f"({operator.format(source)})"
+        source = f"({operator.replace('{}', source)})"
     expansion, expanded_columns = chooser.choose(list(_EXPANSIONS.items()))
     parts = chooser.repeat(1, 3, lambda: chooser.choose(list(_PARTS.items())))
     parts += [(column, Type.INTEGER) for column in expanded_columns]

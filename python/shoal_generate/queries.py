@@ -31,6 +31,7 @@ DASHBOARD_SHARE = 0.4
 # The other subqueries are a filtered source, with one aggregate if they are scalar.
 GENERAL_SUBQUERY_SHARE = 0.4
 MIN_ROW_BUDGET = 40
+VIEW_COUNT = 40
 # The assumed ratio of the size of a cross join to that of an equi-join.
 EQUI_JOIN_REDUCTION = 8
 
@@ -94,7 +95,33 @@ class Relation:
     is_ordered: bool = False
 
 
-def generate_query(source: Random | Decisions) -> Query:
+@dataclass(frozen=True)
+class View:
+    """`reference_sql` is as in `Query`."""
+
+    name: str
+    sql: str
+    reference_sql: str
+    columns: Scope
+    row_estimate: int
+
+
+def generate_views(seed: int) -> list[View]:
+    """Return views on the tables. Each may also read earlier ones."""
+    views: list[View] = []
+    for index in range(VIEW_COUNT):
+        generator = _QueryGenerator(Chooser(Random(f"{seed} view {index}")), views)
+        query = generator.generate_query(Budget(1, MIN_ROW_BUDGET * 4))
+        views.append(View(f"v{index}", *_split_texts(query.sql), query.columns, query.row_estimate))
+    return views
+
+
+def _split_texts(sql: str) -> tuple[str, str]:
+    """Return Shoal's form of `sql`, and PostgreSQL's."""
+    return _REFERENCE_ONLY.sub("", sql), _REFERENCE_ONLY.sub(r"\1", sql)
+
+
+def generate_query(source: Random | Decisions, views: Sequence[View] = ()) -> Query:
     chooser = Chooser(source)
     time_zone = chooser.choose(TIME_ZONES)
     if chooser.choose_bool(DASHBOARD_SHARE):
@@ -102,10 +129,9 @@ def generate_query(source: Random | Decisions) -> Query:
     else:
         depth = chooser.choose_weighted({3: 2, 2: 4, 1: 3})
         row_count = chooser.choose_weighted({2_000: 12, 20_000: 1})
-        relation = _QueryGenerator(chooser).generate_query(Budget(depth, row_count))
+        relation = _QueryGenerator(chooser, views).generate_query(Budget(depth, row_count))
         sql, is_ordered = relation.sql, relation.is_ordered
-    sql, reference_sql = _REFERENCE_ONLY.sub("", sql), _REFERENCE_ONLY.sub(r"\1", sql)
-    return Query(sql, reference_sql, is_ordered, time_zone, chooser.recorded)
+    return Query(*_split_texts(sql), is_ordered, time_zone, chooser.recorded)
 
 
 def _name_columns(types: Sequence[Type]) -> list[Expression]:
@@ -119,7 +145,8 @@ def _create_select(prefix: str, items: Scope, clauses: str, row_estimate: int) -
 
 
 class _QueryGenerator:
-    def __init__(self, chooser: Chooser) -> None:
+    def __init__(self, chooser: Chooser, views: Sequence[View]) -> None:
+        self._views = views
         self._chooser = chooser
         self._name_numbers = count(1)
         self._visible_ctes: list[Relation] = []
@@ -265,6 +292,8 @@ class _QueryGenerator:
             weights = {self._generate_table: 6.0, self._generate_constant_rows: 0.5}
             weights |= {self._generate_sorted_table: 1, self._generate_series: 0.7}
             weights |= {self._generate_nested_table: 1}
+            if self._list_views(budget):
+                weights |= {self._generate_view: 1.5}
             if budget.depth > 0:
                 weights |= {self._generate_derived_table: 6, self._generate_join: 7}
                 weights |= {self._generate_lateral_join: 1.5, self._generate_order_reader: 0.3}
@@ -285,6 +314,13 @@ class _QueryGenerator:
         table = self._chooser.choose(tables, [1 + min(table.row_count, 20) for table in tables])
         columns = [Expression(name, column.type) for name, column in table.columns.items()]
         return self._add_alias(table.name, columns, table.row_count)
+
+    def _list_views(self, budget: Budget) -> list[View]:
+        return [view for view in self._views if view.row_estimate <= budget.row_count]
+
+    def _generate_view(self, budget: Budget) -> Relation:
+        view = self._chooser.choose(self._list_views(budget))
+        return self._add_alias(view.name, view.columns, view.row_estimate)
 
     def _generate_sorted_table(self, budget: Budget) -> Relation:
         """Return a few columns in order. Operators above are likely to use those as their keys."""

@@ -94,15 +94,18 @@ def run_generated(
 
 
 def run_mode(
-    arguments: argparse.Namespace, warehouse: Path, suites: dict[str, list[Case]], mode: str
+    arguments: argparse.Namespace,
+    catalog_urls: dict[str, str],
+    suites: dict[str, list[Case]],
+    mode: str,
 ) -> int:
     """Print the failures and a summary of each suite, and return the number of failures."""
     indexes = range(arguments.first, arguments.first + arguments.count)
     if arguments.divide:
         indexes = indexes[arguments.modes.index(mode) :: len(arguments.modes)]
     failure_count = 0
-    with start_target(MODES[mode], warehouse.as_uri()) as target:
-        for suite in arguments.suites:
+    for suite, catalog_url in catalog_urls.items():
+        with start_target(MODES[mode], catalog_url) as target:
             started_at = time.monotonic()
             if suite == "generated":
                 counts = run_generated(mode, target, arguments, indexes)
@@ -120,10 +123,13 @@ def main() -> int:
     os.environ.setdefault("SHOAL_LOG", "error")
     with TemporaryDirectory(prefix="shoal-verify-") as directory:
         suites = prepare_suites(arguments, Path(directory))
+        catalog_urls = dict.fromkeys(arguments.suites, Path(directory).as_uri())
+        if "generated" in catalog_urls:
+            catalog_urls["generated"] = generated.write_catalog(Path(directory), arguments.seed)
         # PyArrow has started threads, which a forked process would lack.
         context = multiprocessing.get_context("spawn")
         with ProcessPoolExecutor(arguments.jobs, context) as pool:
-            run = partial(run_mode, arguments, Path(directory), suites)
+            run = partial(run_mode, arguments, catalog_urls, suites)
             failure_count = sum(pool.map(run, arguments.modes))
     print(f"== {failure_count} failures")
     return 1 if failure_count else 0

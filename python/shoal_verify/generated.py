@@ -8,6 +8,7 @@ from random import Random
 import psycopg
 import pyarrow as pa
 from psycopg.types.json import Json
+from pyiceberg.catalog.sql import SqlCatalog
 
 from shoal_check.client import Failure, check_query, read_rows
 from shoal_check.compare import ExpectedResult, parse_row
@@ -16,10 +17,13 @@ from shoal_generate import (
     STRUCT_DEFINITION,
     TABLES,
     Query,
+    Type,
     generate_query,
     generate_rows,
+    generate_views,
     list_simplifications,
 )
+from shoal_tpch.views import create_view_metadata, register_view
 from shoal_tpch.warehouse import create_catalog, publish_table, write_rows
 from shoal_verify.cases import Case, Connection, connect
 from shoal_verify.modes import Target
@@ -31,6 +35,13 @@ REFERENCE_SETTINGS = ("SET jit = off", "SET max_parallel_workers_per_gather = 0"
 REFERENCE_TIMEOUT = "5s"
 # How `shoal_check.compare` reads `double precision` and `numeric`, by OID. Other values are text.
 COMPARED_TYPES = {701: "double", 1700: "decimal"}
+# The other types have their SQL names.
+ICEBERG_TYPES = {
+    Type.INTEGER: "long",
+    Type.TEXT: "string",
+    Type.DECIMAL: "decimal(30, 2)",
+    Type.FLOAT: "double",
+}
 STRING_LITERAL = re.compile(r"(?:\b(DATE|TIMESTAMP|TIMESTAMPTZ|INTERVAL) )?'([^']*)'")
 # One in this many queries is sent with parameters in place of its string literals.
 PARAMETER_PERIOD = 4
@@ -60,6 +71,23 @@ def write_warehouse(directory: Path, seed: int) -> None:
         )
 
 
+def write_catalog(directory: Path, seed: int) -> str:
+    """Return the URL of a new catalog of the tables in `directory` and the views of `seed`."""
+    url = f"sqlite:///{directory}/catalog.sqlite"
+    catalog = SqlCatalog("main", uri=url, warehouse=directory.as_uri())
+    for path in directory.glob("*/*/metadata/v1.metadata.json"):
+        identifier = path.relative_to(directory).parts[:2]
+        catalog.create_namespace_if_not_exists(identifier[0])
+        catalog.register_table(identifier, path.as_uri())
+    for view in generate_views(seed):
+        columns: dict[str, object] = {
+            column.sql: ICEBERG_TYPES.get(column.type, column.type.value) for column in view.columns
+        }
+        metadata = create_view_metadata(NAMESPACE, {"postgresql": view.sql}, columns)
+        register_view(catalog, NAMESPACE, view.name, metadata)
+    return url
+
+
 def _create_temporary_tables(connection: Connection, seed: int) -> None:
     connection.execute(f"CREATE TYPE pg_temp.{STRUCT_DEFINITION}")
     for table in TABLES:
@@ -79,6 +107,10 @@ def _create_temporary_tables(connection: Connection, seed: int) -> None:
                 for row in rows:
                     copy.write_row(list(row.values()))
         connection.execute(f"ANALYZE {table.name}")
+    for view in generate_views(seed):
+        # PostgreSQL would read these literals in the time zone of this session.
+        sql = re.sub(r"TIMESTAMPTZ ('[^']*')", r"(\1::text::timestamptz)", view.reference_sql)
+        connection.execute(f"CREATE TEMPORARY VIEW {view.name} AS {sql}")
 
 
 class Generator:
@@ -86,6 +118,7 @@ class Generator:
 
     def __init__(self, seed: int, postgres_dsn: str) -> None:
         self._seed = seed
+        self._views = generate_views(seed)
         self._reference = connect(postgres_dsn, REFERENCE_SETTINGS)
         _create_temporary_tables(self._reference, seed)
         self._reference.execute(f"SET statement_timeout = '{REFERENCE_TIMEOUT}'")
@@ -94,7 +127,7 @@ class Generator:
         self._reference.close()
 
     def generate_query(self, index: int) -> Query:
-        return generate_query(Random(f"{self._seed} {index}"))
+        return generate_query(Random(f"{self._seed} {index}"), self._views)
 
     def create_case(self, name: str, query: Query) -> Case | None:
         """Return None if PostgreSQL refuses `query` or times out, or the result is too large."""
@@ -142,7 +175,8 @@ class Generator:
         is_improved = True
         while is_improved:
             is_improved = False
-            for candidate in map(generate_query, list_simplifications(query.decisions)):
+            for decisions in list_simplifications(query.decisions):
+                candidate = generate_query(decisions, self._views)
                 if candidate.sql in tried_queries or len(candidate.sql) >= len(query.sql):
                     continue
                 if len(tried_queries) > MAX_MINIMISATION_STEPS:

@@ -19,9 +19,9 @@ from pyiceberg.table import Table
 from pyiceberg.types import StringType
 
 from shoal_check.cluster import find_free_address
+from shoal_tpch.views import create_view_metadata, register_view
 from support import catalog_servers
 from support.catalog_servers import CatalogServer, create_sqlite_writer
-from support.iceberg_views import create_view_metadata, register_view
 from support.nodes import assert_no_secret_is_stored, get_metric, run_node, wait_until
 
 SERVERS = {

@@ -20,7 +20,7 @@ from playwright.sync_api import Page, sync_playwright
 from pyiceberg.catalog.sql import SqlCatalog
 
 from shoal_check.cluster import find_free_address, is_healthy, run_server
-from support.iceberg_views import create_view_metadata, register_view
+from shoal_tpch.views import create_view_metadata, register_view
 
 from .tables import SAMPLE_ROW, SHIPMENTS
 

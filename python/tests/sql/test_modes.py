@@ -19,11 +19,11 @@ QUERIES_PER_MODE = 30
 
 
 @pytest.fixture(scope="module")
-def warehouse_url(tmp_path_factory: pytest.TempPathFactory) -> str:
+def catalog_url(tmp_path_factory: pytest.TempPathFactory) -> str:
     directory = tmp_path_factory.mktemp("warehouse")
     logic.write_warehouse(directory)
     generated.write_warehouse(directory, SEED)
-    return directory.as_uri()
+    return generated.write_catalog(directory, SEED)
 
 
 @pytest.fixture(scope="module")
@@ -44,8 +44,8 @@ def mode_name(request: pytest.FixtureRequest) -> str:
 
 
 @pytest.fixture(scope="module")
-def target(mode_name: str, warehouse_url: str) -> Iterator[Target]:
-    with start_target(MODES[mode_name], warehouse_url) as target:
+def target(mode_name: str, catalog_url: str) -> Iterator[Target]:
+    with start_target(MODES[mode_name], catalog_url) as target:
         yield target
 
 
@@ -77,11 +77,11 @@ def test_recorded_decisions_replay_to_the_same_query():
         assert generate_query(query.decisions) == query
 
 
-def test_wrong_answer_is_detected_and_minimised(warehouse_url: str, postgres_dsn: str):
+def test_wrong_answer_is_detected_and_minimised(catalog_url: str, postgres_dsn: str):
     # PostgreSQL gets the tables of another seed.
     with (
         closing(generated.Generator(SEED + 1, postgres_dsn)) as generator,
-        start_target(MODES["one-node"], warehouse_url) as target,
+        start_target(MODES["one-node"], catalog_url) as target,
     ):
         cases = [case for case in generator.list_cases(range(20)) if "JOIN" in case.sql]
         outcomes = zip(cases, target.check_cases(cases), strict=True)

@@ -1,6 +1,7 @@
 """Writes Iceberg views, which pyiceberg's SQL catalog cannot."""
 
 import json
+from typing import Any
 from uuid import uuid4
 
 from pyiceberg.catalog.sql import SqlCatalog
@@ -13,7 +14,7 @@ def create_view_metadata(
     sql_by_dialect: dict[str, str],
     columns: dict[str, object],
     properties: dict[str, str] | None = None,
-) -> dict:
+) -> dict[str, Any]:
     """Return a metadata document. `columns` maps names to Iceberg types."""
     fields = [
         {"id": field_id, "name": name, "required": False, "type": iceberg_type}
@@ -43,7 +44,7 @@ def create_view_metadata(
     }
 
 
-def register_view(catalog: SqlCatalog, namespace: str, name: str, metadata: dict) -> None:
+def register_view(catalog: SqlCatalog, namespace: str, name: str, metadata: dict[str, Any]) -> None:
     """Create or replace a view, as Iceberg's `JdbcCatalog` does."""
     url = f"{catalog.properties['warehouse']}/views/{uuid4()}.metadata.json"
     with load_file_io(catalog.properties, url).new_output(url).create() as output:
