@@ -14,8 +14,10 @@ much of that text also parses as PostgreSQL with another meaning: `ORDER BY x DE
 | Run any text, and refuse known differences | Each unknown difference is a wrong answer |
 | **Translate through an allow-list** | Chosen. An omission costs a refusal that names the construct |
 
-Syntax alone cannot decide: `avg(x)` is rounded in Trino only if `x` is a decimal. The translator wraps such
-operands in a private operator, and a planner ahead of the binder converts or refuses them once types are known.
+Syntax alone cannot decide: `avg(x)` is rounded in Trino only if `x` is a decimal. The first translator wrapped such
+operands in a private operator. Now the binder takes the dialect as an input: `bind/dialect` sees each expression first, and either
+binds it itself or attaches rules to its operands and passes it on. Nothing there depends on the text being a view, except the
+wording of a refusal.
 
 ## Against the engines
 
@@ -32,6 +34,30 @@ rounding in `date_format`, the type of Spark's `sign`, and the texts that `TRY_C
 The errors are `%` of floats, and one wrong type name in the comparison's script. The refusal that users will
 meet most is a quotient of decimals, as in `100.0 * a / b`. Its scale follows from precisions that Shoal does not
 derive as those engines do.
+
+## Schema changes
+
+An Iceberg view stores text and an output schema, but not what its names meant.
+
+| Option | Outcome |
+|---|---|
+| Plan against up to 64 combinations of candidate schemas, and compare hashes of the plans' lineage | Used until `7cca302`. It fell back to the current schema after a table was recreated or beside a whole-row reference, which swapped columns. It searched the text for dropped names, and a working view failed once snapshots expired |
+| Store the bound plan | It would tie the ledger to one release's plans |
+| Refuse every view whose original schema is unknown | Most production tables expire their history, and most views use only names |
+| **Store the candidate schemas at first use, bind once, and refuse each use on which they disagree** | Chosen |
+
+The ledger holds the evidence and not the verdict, so it is written before binding, and a later release may decide better from it.
+Evidence only decays, so the first record is the best. A node pays one read for each version of a view, and the cluster one write.
+
+Trino and Spark resolve a view's names again at each query. Following field IDs there would contradict them after the common migration
+that renames `amount` to `amount_old` and adds a new `amount`, so their views see the current columns.
+
+Three answers of `7cca302` were guesses and are now refusals: two tables with equal unknown histories were taken to have changed
+together, and a recreated table was taken to have kept its order of columns and its names.
+
+Two histories still have identical bytes: a table that always had the columns `(b, a)`, and one that had `(a, b)` and was recreated,
+once the first metadata file and snapshots have expired and before any query stored a binding. Refusing both would refuse every
+positional view on a table with expired history.
 
 ## Other choices
 

@@ -8,3 +8,5 @@
 Other conditions are still copied, because they prune scans, so an overflow or a domain error such as `ln(0)` can still come from the other table.
 
 **Test.** `tests/sql/optimizer.slt`. **Cost.** The conditions on such a key no longer prune the other table. It was not timed.
+
+**Outcome.** One rule in `fallibility.rs` later replaced the list: only a condition that cannot fail is copied, which also covers `ln(0)` and overflow.

@@ -7,3 +7,5 @@
 **Fix.** None was tried. The remaining metadata is the same as after a change that followed the view, where the current schema gives wrong rows (WRONG-67).
 
 **Test.** `test_view_is_readable_after_snapshot_expiry` in `python/tests/sql/test_view_evolution.py`, expected to fail.
+
+**Outcome.** [Stored bindings](../views.md#schema-changes) later replaced this design, and no test is expected to fail.

@@ -8,3 +8,5 @@ So does one with `DISTINCT *` after a column is dropped whose name occurs elsewh
 **Fix.** A window keeps the row hash of its input, at no cost. None was tried for the dropped column.
 
 **Test.** `test_foreign_view_is_readable_after_an_unrelated_change` in `python/tests/sql/test_view_evolution.py`. Both cases failed before, and the second is still expected to.
+
+**Outcome.** [Stored bindings](../views.md#schema-changes) later replaced this design, and no test is expected to fail.

@@ -18,3 +18,5 @@ a candidate: those engines resolve the text again too, and a correct view would 
 **Test.** `python/tests/sql/test_view_evolution.py`, with the recreated table expected to fail. It replaces the expected failures of `test_views.py`, whose fixture created each view after the change.
 
 **Cost.** A view whose table has changed is planned two or three more times, and once more for each further candidate. A node reads up to 16 earlier metadata files once for each view and table.
+
+**Outcome.** [Stored bindings](../views.md#schema-changes) later replaced this design, and no test is expected to fail.

@@ -15,3 +15,5 @@ A query without tables now waits for half of its run time (`test_current_schema_
 (`test_current_schema_skips_an_absent_namespace_while_the_catalog_fails`, expected to fail). So does any query if the catalog forbids the listing.
 
 **Cost.** While the catalog is down, such a driver connects after the catalog's timeout and retries instead of after 2 s.
+
+**Outcome.** The guess was later removed, and the function fails with the catalog. The last known listing was rejected, because it too can be wrong.
