@@ -34,9 +34,6 @@ pub(crate) const SCALAR_TYPES: [(Type, Type, &str); 21] = [
 /// PostgreSQL adds this to every type modifier.
 const MODIFIER_OFFSET: i32 = 4;
 
-/// Stands for a `numeric` parameter until its value, and so its scale, is known.
-const UNCONSTRAINED_NUMERIC: DataType = DataType::Decimal128(38, 10);
-
 /// Returns the type under which the values of `field` are sent.
 pub fn get_column_type(field: &Field) -> Type {
     let oid = field.metadata().get(TYPE_OID_KEY).and_then(|oid| oid.parse().ok());
@@ -105,7 +102,7 @@ pub fn get_arrow_type(postgres_type: &Type) -> Option<DataType> {
         Type::INT8 | Type::OID => DataType::Int64,
         Type::FLOAT4 => DataType::Float32,
         Type::FLOAT8 => DataType::Float64,
-        Type::NUMERIC => UNCONSTRAINED_NUMERIC,
+        Type::NUMERIC => shoal_functions::decimals::NUMERIC,
         Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR | Type::JSON => {
             DataType::Utf8
         }

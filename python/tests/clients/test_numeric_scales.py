@@ -73,12 +73,7 @@ def test_quotient_of_sum_agrees_with_postgresql(connection, reference_connection
         "SELECT q / 7 FROM (SELECT DISTINCT ON (g) q FROM m ORDER BY g, id DESC) u",
         ", s AS (SELECT g, sum(q) AS a, avg(q) AS b FROM m GROUP BY g)"
         " SELECT x.a / 7, y.b / 7 FROM s x JOIN s y ON x.g = y.g + 1",
-        pytest.param(
-            "SELECT (ARRAY[q])[1] / 7 FROM m",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="WRONG-62: an array has no scale column"
-            ),
-        ),
+        "SELECT (ARRAY[q])[1] / 7 FROM m",
     ],
 )
 def test_scale_passes_through_operators(connection, reference_connection, query):

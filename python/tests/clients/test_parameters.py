@@ -179,6 +179,8 @@ def test_generated_statement_agrees_with_postgresql(cluster, postgres_dsn, sql, 
         "SELECT sum(id) FROM {} WHERE weight >= coalesce($1, weight)",
         "SELECT sum(id) FROM {} WHERE weight BETWEEN $1 AND 30 AND $1 <= $1",
         "SELECT sum(round(weight * $1, 2)) FROM {}",
+        "SELECT weight + $1, weight / $1, abs($1), $1 % 3, sqrt(abs($1)) FROM {} WHERE id = 6",
+        "SELECT sum(weight + $1), avg(weight) > $1 FROM {} WHERE weight + $1 > weight / 3",
         "SELECT sum(round(weight + $1, 2)), sum(($1 - weight + id)::numeric(12, 1)) FROM {}",
         "SELECT sum(id) FROM {} WHERE weight - $1 BETWEEN 0.01 AND 10.1",
         "SELECT $1::numeric(9, 2), $1::numeric::text, $1::numeric::float8, trunc($1::numeric, 2)",
@@ -199,19 +201,17 @@ def test_wide_numeric_array_is_compared_exactly(cluster):
     assert asyncio.run(fetch_with_asyncpg(cluster.get_dsn(), sql, values)) == [(6,)]
 
 
-@pytest.mark.parametrize("expression", ["$1::numeric", "try($1 + 0.5)", "median($1::numeric)"])
+@pytest.mark.parametrize("expression", ["$1::numeric", "try($1 + 0.0)", "median($1::numeric)"])
 def test_wide_numeric_result_is_not_rounded(cluster, expression):
-    with pytest.raises(asyncpg.NumericValueOutOfRangeError, match="over 38 digits"):
-        asyncio.run(fetch_with_asyncpg(cluster.get_dsn(), f"SELECT {expression}", 19.99))
+    rows = asyncio.run(fetch_with_asyncpg(cluster.get_dsn(), f"SELECT {expression}", 19.99))
+    assert rows == [(Decimal.from_float(19.99),)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=asyncpg.NumericValueOutOfRangeError, reason="PROM-59: over 38 digits"
-)
-def test_sum_with_wide_numeric_parameter_is_returned(cluster):
-    sql = f"SELECT weight + $1 FROM {SHIPMENTS} WHERE id = 6"
-    [(total,)] = asyncio.run(fetch_with_asyncpg(cluster.get_dsn(), sql, 19.99))
-    assert round(total, 2) == Decimal("21.49")
+def test_elements_of_a_numeric_array_keep_their_scales(cluster):
+    values = [Decimal("1.50"), None, Decimal(2), Decimal("1e50")]
+    [(array,)] = asyncio.run(fetch_with_asyncpg(cluster.get_dsn(), "SELECT $1::numeric[]", values))
+    assert array == values
+    assert [str(value) for value in array[:3]] == ["1.50", "None", "2"]
 
 
 def test_sum_with_wide_numeric_parameter(cluster):

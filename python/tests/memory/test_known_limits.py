@@ -55,12 +55,3 @@ def test_query_that_has_crashed_a_node_runs_on_no_other(binary_directory, tmp_pa
             run_query(survivor, f"SELECT * FROM query_result('{query_id}')")
 
         assert not get_metric(survivor, "shoal_memory_stopped_queries_total")
-
-
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.OutOfMemory, reason="PROM-10")
-def test_percentile_of_a_group_larger_than_memory_spills(cluster):
-    cluster.config_path.write_text('classes.analyst.limits.memory = "16MiB"')
-    cluster.write_table("db.t", {"id": np.arange(100_000)})
-    median = "percentile_disc(0.5) WITHIN GROUP (ORDER BY lpad(id::text, 400))"
-
-    assert run_query(cluster.start_node(), f"SELECT ({median})::int FROM db.t") == [(49_999,)]

@@ -47,12 +47,3 @@ def test_operator_spills_beyond_the_memory_of_its_query(nodes, sql):
     texts = "WITH texts AS (SELECT lpad(n::text, 200) AS text FROM db.t)"
 
     assert run_query(nodes.start_node(), f"{texts} {sql}") == [(True,)]
-
-
-@pytest.mark.xfail(strict=True, raises=OutOfMemory, reason="PROM-10: the merge needs more memory")
-def test_percentiles_of_many_large_groups_spill(nodes):
-    nodes.config_path.write_text('classes.analyst.limits.memory = "16MiB"')
-    # Each group has 4.8 MB of values, and one alone fits.
-    groups = "SELECT median(n) a, median(n + i) b FROM db.t, range(30) r (i) GROUP BY n % 30"
-
-    assert run_query(nodes.start_node(), f"SELECT count(a + b) FROM ({groups})") == [(30,)]

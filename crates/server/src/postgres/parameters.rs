@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, i256};
+use arrow::datatypes::DataType;
 use bytes::Buf;
 use datafusion::scalar::ScalarValue;
 use pgwire::api::Type;
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_functions::decimals::parse_constant;
 use shoal_sql::{IntervalFields, JSONB_PARAMETER_TYPE, LiteralParser};
 use uuid::Uuid;
 
@@ -127,36 +128,9 @@ fn decode_value(
 
 fn decode_text(value_type: &Type, text: &str, parser: &LiteralParser) -> Option<ScalarValue> {
     match *value_type {
-        Type::NUMERIC => parse_decimal(text.trim_ascii()),
+        Type::NUMERIC => parse_constant(text).ok(),
         _ => parser.parse_value(text, &get_arrow_type(value_type)?).ok(),
     }
-}
-
-/// Returns a decimal with exactly the scale of `text`, or `None` if it needs over 76 digits.
-fn parse_decimal(text: &str) -> Option<ScalarValue> {
-    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
-    let (integer, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
-    let digits = [integer.strip_prefix(['+', '-']).unwrap_or(integer), fraction].concat();
-    if digits.is_empty() || !digits.bytes().all(|digit| digit.is_ascii_digit()) {
-        return None;
-    }
-    let scale = fraction.len() as i64 - i64::from(exponent.parse::<i16>().ok()?);
-    create_decimal([integer, fraction].concat().parse().ok()?, scale)
-}
-
-/// asyncpg sends the exact value of a float, which has about 50 digits.
-fn create_decimal(unscaled: i256, scale: i64) -> Option<ScalarValue> {
-    let unscaled = unscaled.checked_mul(i256::from(10).checked_pow((-scale).max(0) as u32)?)?;
-    let digit_count = unscaled.checked_abs()?.to_string().len() as i64;
-    let (precision, scale) = (u8::try_from(scale.max(digit_count)).ok()?, scale.max(0) as i8);
-    if precision <= DECIMAL128_MAX_PRECISION {
-        return ScalarValue::try_new_decimal128(unscaled.to_i128()?, precision, scale).ok();
-    }
-    (precision <= DECIMAL256_MAX_PRECISION).then_some(ScalarValue::Decimal256(
-        Some(unscaled),
-        precision,
-        scale,
-    ))
 }
 
 /// The least and the greatest date and timestamp stand for the infinities, and are refused.
@@ -202,24 +176,21 @@ fn read_timestamp(input: &mut &[u8]) -> Option<i64> {
 }
 
 fn read_decimal(input: &mut &[u8]) -> Option<ScalarValue> {
-    let group_count = i64::from(input.try_get_u16().ok()?);
-    let weight = i64::from(input.try_get_i16().ok()?);
+    let (group_count, weight) = (input.try_get_u16().ok()?, input.try_get_i16().ok()?);
     let sign = match input.try_get_u16().ok()? {
-        0 => i256::ONE,
-        NUMERIC_NEGATIVE => i256::MINUS_ONE,
+        0 => "",
+        NUMERIC_NEGATIVE => "-",
         _ => return None,
     };
-    let scale = i64::from(input.try_get_u16().ok()?);
-    let mut unscaled = i256::ZERO;
-    for index in 0..group_count {
-        let group =
-            i256::from(input.try_get_i16().ok().filter(|group| (0..10_000).contains(group))?);
-        let exponent = (weight - index) * NUMERIC_BASE_DIGITS as i64 + scale;
-        let power = i256::from(10).checked_pow(exponent.unsigned_abs() as u32)?;
-        let term = if exponent < 0 { group / power } else { group.checked_mul(power)? };
-        unscaled = unscaled.checked_add(term)?;
+    let (scale, mut digits) = (i32::from(input.try_get_u16().ok()?), String::new());
+    for _ in 0..group_count {
+        let group = input.try_get_i16().ok().filter(|group| (0..10_000).contains(group))?;
+        digits += &format!("{group:0NUMERIC_BASE_DIGITS$}");
     }
-    create_decimal(sign * unscaled, scale)
+    // The groups may end before or after the last digit of the scale.
+    let digit_count = (i32::from(weight) + 1) * NUMERIC_BASE_DIGITS as i32 + scale;
+    let digits = digits.chars().chain(std::iter::repeat('0')).take(digit_count.max(0) as usize);
+    parse_constant(&format!("{sign}0{}e{}", String::from_iter(digits), -scale)).ok()
 }
 
 fn create_instant(micros: i64) -> ScalarValue {

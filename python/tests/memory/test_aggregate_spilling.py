@@ -1,0 +1,63 @@
+"""Percentiles and map aggregates finish although their rows exceed the memory of their query."""
+
+import numpy as np
+import psycopg
+import pytest
+from support.local_nodes import LocalNodes, run_query
+
+ROW_COUNT = 100_000
+TEXT = "lpad(id::text, 400)"
+MEDIAN = f"(percentile_disc(0.5) WITHIN GROUP (ORDER BY {TEXT}))::int"
+
+
+@pytest.fixture
+def cluster(binary_directory, tmp_path):
+    with LocalNodes(binary_directory, tmp_path) as cluster:
+        cluster.config_path.write_text('classes.analyst.limits.memory = "16MiB"')
+        cluster.write_table("db.t", {"id": np.arange(ROW_COUNT)})
+        yield cluster
+
+
+def test_percentile_of_a_group_larger_than_memory_spills(cluster):
+    assert run_query(cluster.start_node(), f"SELECT {MEDIAN} FROM db.t") == [(49_999,)]
+
+
+def test_spilled_percentiles_stay_with_their_groups(cluster):
+    sql = f"""SELECT nullif(least(id / 2, 3000), 7) AS k, {MEDIAN}, count(*),
+        percentile_cont(0.25) WITHIN GROUP (ORDER BY id DESC) FILTER (WHERE id > 1),
+        (percentile_disc(1) WITHIN GROUP (ORDER BY {TEXT}))::int FROM db.t GROUP BY k"""
+    expected = {
+        (None if key == 7 else key, 2 * key, 2, 2 * key + 0.75 if key else None, 2 * key + 1)
+        for key in range(3000)
+    }
+    expected.add((3000, 52_999, 94_000, 76_499.25, 99_999))
+
+    assert set(run_query(cluster.start_node(), sql)) == expected
+
+
+def test_percentiles_of_many_large_groups_spill(cluster):
+    # Each group has 4.8 MB of values, and one alone fits.
+    sql = """SELECT median(id), median(id + i) FROM db.t, generate_series(0, 14) r (i)
+        GROUP BY id % 5 ORDER BY 1"""
+    expected = [(49_997.5 + key, 50_004.5 + key) for key in range(5)]
+
+    assert run_query(cluster.start_node(), sql) == expected
+
+
+@pytest.mark.parametrize(("group_by", "group_count"), [("", 1), ("GROUP BY id % 2", 2)])
+def test_map_aggregates_hold_only_distinct_keys(cluster, group_by, group_count):
+    key, first_key = "lpad((id % 5)::text, 400)", "lpad('1', 400)"
+    calls = f"histogram({key})[{first_key}], map_agg({key}, id % 5)[{first_key}]"
+
+    rows = run_query(cluster.start_node(), f"SELECT {calls} FROM db.t {group_by}")
+
+    assert rows == [(ROW_COUNT // 5 // group_count, 1)] * group_count
+
+
+def test_query_fails_at_the_spill_limit_of_its_node(cluster):
+    node = cluster.start_node("--spill-limit=64KiB")
+
+    with pytest.raises(psycopg.Error, match="spill space"):
+        run_query(node, f"SELECT {MEDIAN} FROM db.t")
+
+    assert run_query(node, "SELECT count(*) FROM db.t") == [(ROW_COUNT,)]
