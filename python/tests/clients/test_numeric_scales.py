@@ -105,7 +105,6 @@ def test_nested_coalesce_is_planned_in_time(connection, reference_connection, fa
     assert connection.execute(sql).fetchall() == reference_connection.execute(sql).fetchall()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PROM-85: a guard copies its operand")
 def test_nested_coalesce_with_a_computed_fallback_has_a_linear_plan(connection):
     expression, depth = "sin(weight::float8)", 6
     for _ in range(depth):

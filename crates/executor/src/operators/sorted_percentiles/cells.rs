@@ -8,9 +8,8 @@ use arrow::compute::{concat_batches, take_arrays};
 use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
-use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::{StreamExt, TryStreamExt, stream};
-use shoal_planner::{BatchStream, PlanRef, SelectPercentiles, StreamOperator};
+use shoal_planner::{BatchStream, PlanRef, SelectPercentiles, StreamOperator, is_full_sort};
 
 use super::ranks::{RankSelector, execute_sorted, get_element_field, sort_values};
 use crate::operators::pacing::is_pacing;
@@ -25,7 +24,7 @@ impl SortedCells {
     /// Returns the replacement of `plan`, and the plan below its sort.
     pub(crate) fn from_plan(plan: &PlanRef) -> Option<(Self, &PlanRef)> {
         let (select, mut input) = (SelectPercentiles::from_plan(plan)?, plan.children()[0]);
-        while is_pacing(input) || input.is::<SortExec>() {
+        while is_pacing(input) || is_full_sort(input) {
             input = input.children()[0];
         }
         Some((Self(select.clone()), input))
