@@ -11,6 +11,7 @@ use crate::CatalogOptions;
 use crate::directory::Directory;
 use crate::iceberg::{ManifestCache, TableMetadata};
 use crate::metastore::{GlueCatalog, Metastore, MetastoreBackend, RestCatalog, SqlCatalog};
+use crate::peer_lookups::{LookupAnswer, LookupKind, PeerLookups};
 use crate::warehouse::Warehouse;
 
 /// The longest name that common file systems allow for a directory.
@@ -45,6 +46,14 @@ pub(crate) trait Backend: Send + Sync {
         self.pin_table(namespace, name).await
     }
 
+    /// Answers from a lookup that this node begins during this call.
+    async fn answer_peer(
+        &self,
+        kind: LookupKind,
+        namespace: &str,
+        name: &str,
+    ) -> Result<LookupAnswer>;
+
     /// The levels of a nested namespace are joined by dots.
     async fn list_namespaces(&self) -> Result<Vec<String>>;
 
@@ -63,12 +72,13 @@ pub(crate) async fn open_backend(
     options: &CatalogOptions,
     storage: Storage,
     manifests: Arc<ManifestCache>,
+    peers: Arc<PeerLookups>,
     directory_bytes: u64,
 ) -> Result<Box<dyn Backend>> {
     let Some(metastore) = open_metastore(url, options, &storage)? else {
-        return Ok(Box::new(Warehouse::open(url, storage, manifests, directory_bytes)?));
+        return Ok(Box::new(Warehouse::open(url, storage, manifests, peers, directory_bytes)?));
     };
-    let backend = MetastoreBackend::new(metastore, storage, &manifests)?;
+    let backend = MetastoreBackend::new(metastore, storage, &manifests, peers)?;
     backend.check_access().await?;
     Ok(Box::new(backend))
 }

@@ -3,10 +3,12 @@
 use std::sync::{Arc, Weak};
 
 use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
 use datafusion::catalog::TableProvider;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, Result, TableVersion};
+use shoal_scan::DamagedFiles;
 use shoal_sql::View;
 use shoal_storage::Storage;
 use tokio::runtime::Handle;
@@ -18,6 +20,7 @@ use crate::directory::Directory;
 use crate::iceberg::{
     ManifestCache, MetadataTable, MetadataTableKind, PinnedSnapshot, TableMetadata,
 };
+use crate::peer_lookups::{LookupPeers, PeerLookups};
 use crate::table::Contents;
 use crate::{CatalogOptions, Table, create_unsupported_error};
 
@@ -43,6 +46,8 @@ pub type FailureReporter = Box<dyn Fn(&Error) + Send + Sync>;
 pub struct Catalog {
     backend: Box<dyn Backend>,
     manifests: Arc<ManifestCache>,
+    /// `None` for a catalog on a local disk, where a lookup costs less than a message.
+    peers: Option<Arc<PeerLookups>>,
     /// The large metadata that queries have pinned, with its memory in bytes.
     pinned_metadata: Mutex<Vec<(Weak<TableMetadata>, u64)>>,
 }
@@ -76,9 +81,35 @@ impl Catalog {
             Handle::current(),
             index_memory_bytes - directory_bytes,
         )?);
+        let peers = Arc::new(PeerLookups::new((url, options)));
+        let is_local = url.starts_with("sqlite") || storage.find_local_path(url).is_some();
         let backend =
-            open_backend(url, options, storage, manifests.clone(), directory_bytes).await?;
-        Ok(Self { backend, manifests, pinned_metadata: Mutex::default() })
+            open_backend(url, options, storage, manifests.clone(), peers.clone(), directory_bytes)
+                .await?;
+        Ok(Self {
+            backend,
+            manifests,
+            peers: (!is_local).then_some(peers),
+            pinned_metadata: Mutex::default(),
+        })
+    }
+
+    /// Shares later lookups with the other nodes of a cluster.
+    pub fn set_peers(&self, peers: Arc<dyn LookupPeers>) {
+        if let Some(lookups) = &self.peers {
+            lookups.set_peers(peers);
+        }
+    }
+
+    /// Answers a request of [`LookupPeers::send_lookup`].
+    pub async fn serve_lookup(&self, request: &[u8]) -> Result<Bytes> {
+        let peers = self.peers.as_ref().ok_or_else(|| Error::internal("the catalog is local"))?;
+        let (kind, namespace, name) = peers.decode_request(request)?;
+        if !is_valid_name(&namespace) || !is_valid_name(&name) {
+            return Err(create_undefined_error(&format!("{namespace}.{name}")));
+        }
+        let answer = self.backend.answer_peer(kind, &namespace, &name).await?;
+        Ok(serde_json::to_vec(&answer).expect("an answer is serialisable").into())
     }
 
     /// Returns a function to call with the error of each failed query, so that a damaged manifest
@@ -86,6 +117,11 @@ impl Catalog {
     pub fn create_failure_reporter(&self) -> FailureReporter {
         let manifests = self.manifests.clone();
         Box::new(move |error| manifests.report_failure(error))
+    }
+
+    /// Returns the record of damaged files that this catalog plans with.
+    pub fn get_damaged_files(&self) -> Arc<DamagedFiles> {
+        self.manifests.damaged_files.clone()
     }
 
     /// Pins a snapshot of a table. For [`TableVersion::Current`] it is one that was current at some

@@ -6,8 +6,10 @@
 use std::sync::Arc;
 
 use futures::try_join;
+use parking_lot::Mutex;
 use shoal_core::{ErrorKind, Result, TableVersion};
-use tokio::sync::Mutex;
+use shoal_scan::WeakMap;
+use tokio::sync::OnceCell;
 
 use crate::hadoop::ForeignFiles;
 use crate::iceberg::{CurrentState, ManifestCache, TableMetadata};
@@ -42,13 +44,14 @@ fn is_incomplete_or_deleted(kind: ErrorKind) -> bool {
 /// Reads the files of each version once.
 pub(crate) struct ForeignCommits {
     manifests: Arc<ManifestCache>,
-    /// It is locked during a load, which concurrent lookups therefore share.
+    /// Concurrent lookups share the load of the same files, and wait for no other.
+    loads: WeakMap<Vec<String>, OnceCell<Result<Vec<ForeignCommit>>>>,
     loaded: Mutex<(ForeignFiles, Vec<ForeignCommit>)>,
 }
 
 impl ForeignCommits {
     pub(crate) fn new(manifests: Arc<ManifestCache>) -> Self {
-        Self { manifests, loaded: Mutex::default() }
+        Self { manifests, loads: WeakMap::new(true), loaded: Mutex::default() }
     }
 
     /// Returns the commits of `files`, earliest first: a later one may have lost the race against it.
@@ -57,10 +60,20 @@ impl ForeignCommits {
         files: &ForeignFiles,
         published: &TableMetadata,
     ) -> Result<Vec<ForeignCommit>> {
-        let mut loaded = self.loaded.lock().await;
-        if loaded.0 == *files {
-            return Ok(loaded.1.clone());
+        if let (loaded_files, commits) = &*self.loaded.lock()
+            && loaded_files == files
+        {
+            return Ok(commits.clone());
         }
+        let load = self.loads.get_or_create(files.urls.clone());
+        load.get_or_init(|| self.read_commits(files, published)).await.clone()
+    }
+
+    async fn read_commits(
+        &self,
+        files: &ForeignFiles,
+        published: &TableMetadata,
+    ) -> Result<Vec<ForeignCommit>> {
         let mut commits = Vec::new();
         for url in &files.urls {
             let metadata = match self.manifests.load_metadata(None, url).await {
@@ -89,7 +102,7 @@ impl ForeignCommits {
         commits.sort_by_key(|commit| commit.last_updated_ms);
         // An incomplete file may still be written.
         if commits.len() == files.urls.len() {
-            *loaded = (files.clone(), commits.clone());
+            *self.loaded.lock() = (files.clone(), commits.clone());
         }
         Ok(commits)
     }
@@ -123,7 +136,7 @@ impl ForeignCommits {
     }
 
     /// Omits `commit`, which failed or was reverted, from later results of [`Self::load_commits`].
-    pub(crate) async fn discard_commit(&self, commit: &ForeignCommit) {
-        self.loaded.lock().await.1.retain(|other| other.url != commit.url);
+    pub(crate) fn discard_commit(&self, commit: &ForeignCommit) {
+        self.loaded.lock().1.retain(|other| other.url != commit.url);
     }
 }

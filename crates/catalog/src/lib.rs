@@ -2,7 +2,8 @@
 //!
 //! - [`Catalog`] resolves names through a `backend`. In a `warehouse`, `hadoop` finds a table's
 //!   current metadata file, and `tracker` keeps it, and the manifests that it adds, warm. A
-//!   `metastore` asks an Iceberg REST, Glue or SQL catalog instead.
+//!   `metastore` asks an Iceberg REST, Glue or SQL catalog instead. Concurrent queries share those
+//!   lookups, on one node (`shared_lookup`) and between nodes (`peer_lookups`).
 //! - `iceberg` decodes metadata files, manifest lists and manifests, and matches deletes to data
 //!   files. `directory` turns a listing of plain Parquet files into a table.
 //! - `pruning` compares filters with column bounds. It does not depend on the table format.
@@ -19,6 +20,7 @@ mod iceberg;
 mod memory;
 mod metastore;
 mod options;
+mod peer_lookups;
 mod pruning;
 mod query_types;
 mod scan_plan;
@@ -33,6 +35,7 @@ pub use backend::ObjectKind;
 pub use catalog::{Catalog, CatalogObject, FailureReporter, TableVersions};
 pub use iceberg::MetadataTableKind;
 pub use options::CatalogOptions;
+pub use peer_lookups::LookupPeers;
 pub use table::{Table, check_field_uses};
 
 use shoal_core::{Error, ErrorKind};

@@ -75,10 +75,6 @@ impl<K: Eq + Hash + Clone, V> TableCache<K, V> {
         self.0.contains_key(key)
     }
 
-    pub(crate) fn remove_entry(&self, key: &K) {
-        self.0.remove(key);
-    }
-
     /// Even the largest table stays, because otherwise each query would parse a copy of its own.
     fn compute_weight(&self, memory_bytes: u64) -> u64 {
         let capacity = self.0.capacity();

@@ -6,7 +6,7 @@ use std::fmt;
 use shoal_core::{Error, ErrorKind, Result};
 
 /// The `[catalog]` table of the configuration. `Debug` and errors print only keys.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Hash)]
 pub struct CatalogOptions(BTreeMap<String, String>);
 
 impl CatalogOptions {

@@ -17,7 +17,7 @@ pub(crate) struct ScanPlan<'a> {
     pub filters: &'a [Expr],
     /// The number of rows that a limit still needs.
     missing_row_count: Option<u64>,
-    splits: Vec<Split>,
+    pub splits: Vec<Split>,
     statistics: StatisticsBuilder,
 }
 

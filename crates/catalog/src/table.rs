@@ -129,7 +129,7 @@ pub fn check_field_uses(plan: &LogicalPlan) -> shoal_core::Result<()> {
             && let Some(Table { contents: Contents::Directory(directory), .. }) =
                 provider.downcast_ref()
         {
-            (directory.check_units(scan.projected_schema.as_arrow(), plan))
+            (directory.check_conflicts(scan.projected_schema.as_arrow(), plan))
                 .map_err(|error| DataFusionError::External(Box::new(error)))?;
         }
         Ok(TreeNodeRecursion::Continue)

@@ -7,8 +7,9 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use shoal_core::{ErrorKind, Result, TableVersion};
+use shoal_scan::WeakMap;
 use tokio::runtime::Handle;
-use tokio::sync::Mutex as AsyncMutex;
+use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 
 use crate::create_unsupported_error;
@@ -16,13 +17,10 @@ use crate::decode_budget::ReadReservation;
 use crate::foreign_commits::{ForeignCommit, ForeignCommits};
 use crate::hadoop::{ForeignFiles, Listing, MetadataDirectory, MetadataFile, report_deletion};
 use crate::iceberg::{ManifestCache, TableMetadata};
+use crate::peer_lookups::{LookupAnswer, LookupKind, PeerLookups};
 
 /// A poll that has not caught up after this many steps lists the directory.
 const MAX_PROBE_STEPS: usize = 4;
-
-/// A version that has not been seen without a successor for this long is confirmed by a full
-/// listing: many versions may have been created and deleted meanwhile. It exceeds [`MAX_POLL_INTERVAL`].
-const MAX_UNOBSERVED_TIME: Duration = Duration::from_secs(20);
 
 /// A writer on a local disk may still be filling a new metadata file, so an invalid one is read
 /// again this many times before it is an error.
@@ -62,13 +60,14 @@ struct Version {
 }
 
 pub(crate) struct TableTracker {
-    directory: Arc<MetadataDirectory>,
+    pub directory: MetadataDirectory,
+    /// The peers that share listings, and the table's namespace and name.
+    peers: Option<(Arc<PeerLookups>, String, String)>,
     manifests: Arc<ManifestCache>,
     runtime: Handle,
     state: Mutex<State>,
-    /// The version that was parsed last. It is locked during a load, so that concurrent lookups
-    /// read and parse a file once.
-    loaded: AsyncMutex<Option<Version>>,
+    /// Concurrent lookups read and parse a file once, and do not wait for the loads of other files.
+    loads: WeakMap<MetadataFile, OnceCell<Result<Option<Version>>>>,
     foreign_commits: ForeignCommits,
 }
 
@@ -78,17 +77,9 @@ struct State {
     known: Option<Version>,
     /// A lookup step that began before this does not replace `known`.
     updated_at: Option<Instant>,
-    /// The end of the period, starting at a lookup, in which polls missed no version.
-    observed_at: Option<Instant>,
     /// `Some` while the poller runs.
     last_used_at: Option<Instant>,
     tasks: JoinSet<()>,
-}
-
-impl State {
-    fn is_recently_observed(&self) -> bool {
-        self.observed_at.is_some_and(|time| time.elapsed() < MAX_UNOBSERVED_TIME)
-    }
 }
 
 impl TableTracker {
@@ -99,16 +90,22 @@ impl TableTracker {
     ) -> Self {
         Self {
             foreign_commits: ForeignCommits::new(manifests.clone()),
-            directory: Arc::new(directory),
+            directory,
+            peers: None,
             manifests,
             runtime,
             state: Mutex::default(),
-            loaded: AsyncMutex::default(),
+            loads: WeakMap::new(true),
         }
     }
 
+    /// Shares the listings of the table `name` in `namespace` with `peers`.
+    pub(crate) fn with_peers(self, peers: Arc<PeerLookups>, namespace: &str, name: &str) -> Self {
+        Self { peers: Some((peers, namespace.to_owned(), name.to_owned())), ..self }
+    }
+
     /// Returns metadata that was current at some moment during this call, or `None` if the table
-    /// does not exist. Calls wait for each other only to load a new version.
+    /// does not exist.
     pub(crate) async fn pin_metadata(self: &Arc<Self>) -> Result<Option<Arc<TableMetadata>>> {
         metrics::counter!("shoal_catalog_lookups_total").increment(1);
         let metadata = self.find_published().await?;
@@ -137,7 +134,7 @@ impl TableTracker {
             if waited_time > PUBLICATION_TIMEOUT {
                 if self.was_published(commit).await? {
                     // Another commit with the same version number may have followed the revert.
-                    self.foreign_commits.discard_commit(&commits.remove(0)).await;
+                    self.foreign_commits.discard_commit(&commits.remove(0));
                     (started_at, waited_time) = (Instant::now(), Duration::ZERO);
                     continue;
                 }
@@ -158,7 +155,7 @@ impl TableTracker {
             metadata = latest;
             // After a later commit, an expiry may have deleted the list.
             if is_abandoned && latest_files == foreign_files {
-                self.foreign_commits.discard_commit(&commits.remove(0)).await;
+                self.foreign_commits.discard_commit(&commits.remove(0));
             } else if is_abandoned {
                 foreign_files = latest_files;
                 commits = self.foreign_commits.load_commits(&foreign_files, &metadata).await?;
@@ -182,16 +179,10 @@ impl TableTracker {
         let mut retry_count = 0;
         loop {
             let started_at = Instant::now();
-            let (known, is_recently_observed) = {
-                let state = self.state.lock();
-                (state.known.clone(), state.is_recently_observed())
-            };
-            let Listing { current, foreign_files } =
-                self.directory.list_latest_files(is_recently_observed).await?;
-            let version = match (current, known) {
-                (None, _) => None,
-                (Some(file), Some(known)) if file == known.file => Some(known),
-                (Some(file), known) => match self.load_version(&file, known.as_ref()).await {
+            let Listing { current, foreign_files } = self.list_latest_files().await?;
+            let version = match current {
+                None => None,
+                Some(file) => match self.load_version(&file, None).await {
                     Err(error)
                         if error.kind == ErrorKind::Corrupt && retry_count < MAX_PARSE_RETRIES =>
                     {
@@ -211,22 +202,41 @@ impl TableTracker {
         }
     }
 
-    /// Returns `None` if `file` has been deleted.
+    async fn list_latest_files(&self) -> Result<Listing> {
+        let own_lookup = self.directory.list_latest_files();
+        let Some((peers, namespace, name)) = &self.peers else { return own_lookup.await };
+        let accept = |answer| match answer {
+            LookupAnswer::MetadataFiles(listing) => Some(listing),
+            LookupAnswer::Digest(_) => None,
+        };
+        peers.share_lookup((LookupKind::MetadataFiles, namespace, name), accept, own_lookup).await
+    }
+
+    /// Reads `file` unless it is known or its `content` is given. Returns `None` if it has been deleted.
     async fn load_version(
         &self,
         file: &MetadataFile,
-        previous: Option<&Version>,
+        content: Option<Bytes>,
     ) -> Result<Option<Version>> {
-        let mut loaded = self.loaded.lock().await;
-        if loaded.as_ref().is_none_or(|version| version.file != *file) {
+        let known = self.state.lock().known.clone();
+        if known.as_ref().is_some_and(|version| version.file == *file) {
+            return Ok(known);
+        }
+        let load = || async {
+            if let Some(bytes) = content {
+                return self
+                    .open_version(file.clone(), bytes, None, known.as_ref())
+                    .await
+                    .map(Some);
+            }
             // The memory is reserved before the read: one query may load many tables at once.
             let reservation = self.manifests.budget.reserve_for_read(file.size).await;
             let Some((file, bytes)) = self.directory.read_file(file).await? else {
                 return Ok(None);
             };
-            *loaded = Some(self.open_version(file, bytes, Some(reservation), previous).await?);
-        }
-        Ok(loaded.clone())
+            self.open_version(file, bytes, Some(reservation), known.as_ref()).await.map(Some)
+        };
+        self.loads.get_or_create(file.clone()).get_or_init(load).await.clone()
     }
 
     /// Parses a new version and starts to load its manifests.
@@ -256,7 +266,6 @@ impl TableTracker {
         if state.updated_at <= Some(started_at) {
             state.known = version.clone();
             state.updated_at = Some(started_at);
-            state.observed_at = Some(started_at);
         }
     }
 
@@ -280,12 +289,6 @@ impl TableTracker {
         if let Err(error) = self.follow_successor(&known).await {
             tracing::debug!(%error, "table refresh failed");
         }
-        let directory = self.directory.clone();
-        self.spawn_task(&mut self.state.lock(), async move {
-            if let Err(error) = directory.refresh_histories().await {
-                tracing::debug!(%error, "background listing failed");
-            }
-        });
         let min_interval = match idle_time {
             _ if idle_time > IDLE_THRESHOLD => MAX_POLL_INTERVAL,
             _ if idle_time.as_secs() == 0 => MIN_BUSY_POLL_INTERVAL,
@@ -298,36 +301,20 @@ impl TableTracker {
     /// Makes the last successor of `known`, if there is one, the starting point of lookups. Every
     /// node does this at every commit, so it costs only one request for each version and one more.
     async fn follow_successor(&self, known: &Version) -> Result<()> {
-        let (started_at, is_recently_observed) =
-            (Instant::now(), self.state.lock().is_recently_observed());
         let Some(mut last) = self.directory.read_successor(&known.file).await? else {
-            if is_recently_observed {
-                self.state.lock().observed_at = Some(started_at);
-            }
             return Ok(());
         };
         for _ in 0..MAX_PROBE_STEPS {
-            if !is_recently_observed {
-                break;
-            }
             if let Some(next) = self.directory.read_successor(&last.0).await? {
                 last = next;
                 continue;
             }
-            let successor = {
-                let mut loaded = self.loaded.lock().await;
-                match loaded.clone().filter(|version| version.file == last.0) {
-                    Some(version) => version,
-                    None => {
-                        let version = self.open_version(last.0, last.1, None, Some(known));
-                        loaded.insert(version.await?).clone()
-                    }
-                }
-            };
-            // The successor is younger than the last observation, which therefore covers it too.
+            let successor = self.load_version(&last.0, Some(last.1)).await?;
             let mut state = self.state.lock();
-            if state.known.as_ref().is_some_and(|it| Arc::ptr_eq(&it.metadata, &known.metadata)) {
-                (state.known, state.updated_at) = (Some(successor), Some(Instant::now()));
+            if successor.is_some()
+                && state.known.as_ref().is_some_and(|it| Arc::ptr_eq(&it.metadata, &known.metadata))
+            {
+                (state.known, state.updated_at) = (successor, Some(Instant::now()));
             }
             return Ok(());
         }

@@ -13,8 +13,9 @@ use tokio::runtime::Handle;
 use crate::backend::{Backend, ObjectKind, TableState, is_valid_name};
 use crate::directory::{DirectoryLoader, detect_enclosing_format};
 use crate::hadoop::MetadataDirectory;
-use crate::iceberg::{ManifestCache, TableMetadata};
+use crate::iceberg::ManifestCache;
 use crate::memory::TableCache;
+use crate::peer_lookups::{LookupAnswer, LookupKind, PeerLookups};
 use crate::tracker::TableTracker;
 
 const MAX_CONCURRENT_TABLE_CHECKS: usize = 32;
@@ -25,6 +26,7 @@ pub(crate) struct Warehouse {
     storage: Storage,
     runtime: Handle,
     manifests: Arc<ManifestCache>,
+    peers: Arc<PeerLookups>,
     directories: DirectoryLoader,
     /// The key is the table's URL.
     trackers: TableCache<String, TableTracker>,
@@ -35,6 +37,7 @@ impl Warehouse {
         url: &str,
         storage: Storage,
         manifests: Arc<ManifestCache>,
+        peers: Arc<PeerLookups>,
         directory_bytes: u64,
     ) -> Result<Self> {
         storage.resolve(url)?;
@@ -51,6 +54,7 @@ impl Warehouse {
             runtime,
             trackers: TableCache::new(manifests.memory_bytes)?,
             manifests,
+            peers,
         })
     }
 
@@ -59,15 +63,22 @@ impl Warehouse {
         TableTracker::new(directory, self.manifests.clone(), self.runtime.clone())
     }
 
-    async fn pin_metadata(&self, url: &str) -> Result<Option<Arc<TableMetadata>>> {
-        let key = url.to_owned();
-        let tracker = self.trackers.get_or_create(&key, || self.create_tracker(url));
-        let metadata = tracker.pin_metadata().await?;
-        match &metadata {
-            Some(metadata) => self.trackers.set_memory_bytes(&key, metadata.get_memory_bytes()),
-            None => self.trackers.remove_entry(&key),
-        }
-        Ok(metadata)
+    fn get_tracker(&self, namespace: &str, name: &str) -> Arc<TableTracker> {
+        let url = self.format_table_url(namespace, name);
+        self.trackers.get_or_create(&url, || {
+            self.create_tracker(&url).with_peers(self.peers.clone(), namespace, name)
+        })
+    }
+
+    async fn load_directory(&self, namespace: &str, name: &str) -> Result<Option<TableState>> {
+        let url = self.format_table_url(namespace, name);
+        let accept = |answer: LookupAnswer| {
+            answer.confirm_state(self.directories.get_previous_directory(&url), |it| it.digest)
+        };
+        let own_lookup = self.directories.load_directory(&url);
+        let lookup =
+            self.peers.share_lookup((LookupKind::Digest, namespace, name), accept, own_lookup);
+        Ok(lookup.await?.map(TableState::Directory))
     }
 
     /// The subdirectories of a table are neither namespaces nor tables.
@@ -101,16 +112,20 @@ impl Warehouse {
         format!("{}/{namespace}/{name}", self.url)
     }
 
-    async fn load_table(&self, url: &str) -> Result<Option<TableState>> {
+    async fn load_table(&self, namespace: &str, name: &str) -> Result<Option<TableState>> {
+        let url = self.format_table_url(namespace, name);
         // This saves a round trip. It fails if the directory has become an Iceberg table.
-        if self.directories.is_known(url)
-            && let Ok(directory) = self.directories.load_directory(url).await
+        if self.directories.get_previous_directory(&url).is_some()
+            && let Ok(directory) = self.load_directory(namespace, name).await
         {
-            return Ok(directory.map(TableState::Directory));
+            return Ok(directory);
         }
-        match self.pin_metadata(url).await? {
+        let metadata = self.get_tracker(namespace, name).pin_metadata().await?;
+        self.trackers
+            .set_memory_bytes(&url, metadata.as_ref().map_or(0, |it| it.get_memory_bytes()));
+        match metadata {
             Some(metadata) => Ok(Some(TableState::Iceberg(metadata))),
-            None => Ok(self.directories.load_directory(url).await?.map(TableState::Directory)),
+            None => self.load_directory(namespace, name).await,
         }
     }
 }
@@ -119,11 +134,31 @@ impl Warehouse {
 impl Backend for Warehouse {
     async fn pin_table(&self, namespace: &str, name: &str) -> Result<Option<TableState>> {
         let url = self.format_table_url(namespace, name);
-        let table = self.load_table(&url).await?;
+        let table = self.load_table(namespace, name).await?;
         if table.is_none() {
             self.storage.report_absent_directory(&url);
         }
         Ok(table)
+    }
+
+    async fn answer_peer(
+        &self,
+        kind: LookupKind,
+        namespace: &str,
+        name: &str,
+    ) -> Result<LookupAnswer> {
+        Ok(match kind {
+            LookupKind::MetadataFiles => {
+                let tracker = self.get_tracker(namespace, name);
+                LookupAnswer::MetadataFiles(tracker.directory.list_latest_files().await?)
+            }
+            LookupKind::Digest => {
+                let url = self.format_table_url(namespace, name);
+                LookupAnswer::Digest(
+                    self.directories.load_directory(&url).await?.map(|it| it.digest),
+                )
+            }
+        })
     }
 
     /// Tracking every table of a listing would poll them all, and evict those that queries read.

@@ -16,7 +16,7 @@ use shoal_executor::{Executor, ExecutorOptions, ResultIndex, lower_thread_priori
 use shoal_ledger::{Ledger, MIN_RETENTION, RunningQuery};
 use shoal_monitor::{History, Monitor, QueryLog};
 use shoal_pgcatalog::Backends;
-use shoal_scan::{DiskCache, ScanContext};
+use shoal_scan::{DamagedFiles, DiskCache, ScanContext};
 use shoal_scheduler::{Event, Mechanism};
 use shoal_server::{Drain, RequestMemory, serve_flight, serve_http, serve_postgres};
 use shoal_storage::Storage;
@@ -42,9 +42,11 @@ use crate::memory::guard::start_memory_guard;
 use crate::memory::plans::PlanMemory;
 use crate::monitoring::inspector::NodeInspector;
 use crate::monitoring::system_tables::{create_system_tables, format_query_log_url};
+use crate::peers::damaged_files::broadcast_epochs;
 use crate::peers::fetch::FetchClient;
 use crate::peers::requests::{BackendPeers, RequestRouter};
 use crate::peers::result_index::IndexClient;
+use crate::peers::table_lookups::LookupClient;
 use crate::planning::QueryPlanner;
 use crate::planning::limiter::NodeLimiter;
 use crate::process::update_metrics;
@@ -149,7 +151,9 @@ impl Node {
             transfer_threads.get_handle(),
         )
         .await?;
-        let scan = create_scan_context(&options, storage.clone());
+        let catalog = Arc::new(catalog);
+        catalog.set_peers(Arc::new(LookupClient { node_id: id, cluster: cluster.clone() }));
+        let scan = create_scan_context(&options, storage.clone(), catalog.get_damaged_files());
         let executor = create_executor(id, &options, scan.clone(), &cluster, Arc::clone(&ledger))?;
         let crash_markers = CrashMarkers::new(id, Arc::clone(&ledger));
         let memory_guard = start_memory_guard(&options, &scan, &executor, crash_markers)
@@ -217,7 +221,7 @@ impl Node {
             plan_memory,
             planning_permits: Semaphore::new(MAX_PLANNED_MIB).into(),
             planner: Arc::new(QueryPlanner::new(
-                catalog,
+                catalog.clone(),
                 create_system_tables(&monitor, storage.clone(), &options).await?,
                 backends.clone(),
                 limiter.clone(),
@@ -247,6 +251,8 @@ impl Node {
         cluster.set_request_handler(Arc::new(RequestRouter {
             executor: Arc::downgrade(&executor),
             result_index: Arc::downgrade(&result_index),
+            catalog: Arc::downgrade(&catalog),
+            scan: Arc::downgrade(&scan),
             monitor: Arc::downgrade(&monitor),
             service: Arc::downgrade(&service),
             runtime: Handle::current(),
@@ -254,6 +260,7 @@ impl Node {
         }));
 
         let mut tasks = JoinSet::new();
+        tasks.spawn(broadcast_epochs(catalog.get_damaged_files(), cluster.clone()).map(Ok));
         tasks.spawn_on(control_loop.run(cluster_events).map(Ok), control_thread.get_handle());
         let failure_control = control.clone();
         let fail_query = move |query: RunningQuery, error| {
@@ -440,7 +447,11 @@ async fn bind_cluster(
 }
 
 /// A node needs no disk cache, so one that cannot be opened is only reported.
-fn create_scan_context(options: &NodeOptions, storage: Storage) -> Arc<ScanContext> {
+fn create_scan_context(
+    options: &NodeOptions,
+    storage: Storage,
+    damaged_files: Arc<DamagedFiles>,
+) -> Arc<ScanContext> {
     let mut disk_cache = None;
     if let Some(directory) = options.get_disk_cache_directory() {
         disk_cache = DiskCache::open(&directory, options.disk_cache_bytes)
@@ -448,7 +459,12 @@ fn create_scan_context(options: &NodeOptions, storage: Storage) -> Arc<ScanConte
             .ok();
     }
     let context = ScanContext::new(storage, options.get_scan_cache_bytes());
-    Arc::new(context.with_load_limit(options.get_scan_load_bytes()).with_disk_cache(disk_cache))
+    Arc::new(
+        context
+            .with_load_limit(options.get_scan_load_bytes())
+            .with_damaged_files(damaged_files)
+            .with_disk_cache(disk_cache),
+    )
 }
 
 fn create_executor(

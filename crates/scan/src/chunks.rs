@@ -75,12 +75,10 @@ pub(crate) async fn load_chunks(
     let waits = awaited.into_iter().map(|chunk| wait_for_chunk(context, chunk));
     if let Err(error) = try_join(load_claimed_chunks(context, claimed), try_join_all(waits)).await {
         // A damaged footer may have a range beyond the end of its file.
-        let is_named =
-            |it: &&LoadedRowGroup| error.message.contains(&*splits[it.row_group.split_index].url);
-        loaded
-            .iter()
-            .find(is_named)
-            .inspect(|it| context.abandon_if_corrupt(it.row_group.file, &error));
+        let mut splits = loaded.iter().map(|it| &splits[it.row_group.split_index]);
+        if let Some(split) = splits.find(|split| error.message.contains(&*split.url)) {
+            context.abandon_if_corrupt(split, &error);
+        }
         return Err(error);
     }
     Ok(loaded)

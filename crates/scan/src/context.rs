@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::fmt;
+use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -17,13 +18,14 @@ use shoal_storage::Storage;
 
 use crate::Split;
 use crate::cache::{ColumnKey, FileKey, ScanCache};
-use crate::damaged_files::AbandonedKeys;
+use crate::damaged_files::DamagedFiles;
 use crate::deletes::SharedDeletes;
 use crate::disk_cache::DiskCache;
 use crate::durations::{DurationField, list_duration_fields};
 use crate::file_schema::FileSchemaInterner;
 use crate::footer::open_file;
 use crate::fragment_cache::ReuseHistory;
+use crate::int96::declare_zones;
 use crate::memory::wait_for_room;
 use crate::sharing::{SMALL_FILE_BYTES, SharedColumn, SmallFile, WeakMap};
 
@@ -41,7 +43,9 @@ pub struct ScanContext {
     small_files: WeakMap<FileKey, SmallFile>,
     pub(crate) shared_columns: WeakMap<ColumnKey, SharedColumn>,
     pub(crate) shared_deletes: WeakMap<u128, SharedDeletes>,
-    pub(crate) abandoned_keys: AbandonedKeys,
+    pub(crate) damaged_files: Arc<DamagedFiles>,
+    /// A random number that distinguishes this process from earlier users of its disk cache.
+    pub(crate) instance_id: u64,
     pub(crate) history: ReuseHistory,
     pub(crate) schemas: FileSchemaInterner,
     pub(crate) counters: Counters,
@@ -62,7 +66,8 @@ impl ScanContext {
             small_files: WeakMap::new(cache_bytes > 0),
             shared_columns: WeakMap::new(cache_bytes > 0),
             shared_deletes: WeakMap::new(true),
-            abandoned_keys: AbandonedKeys::default(),
+            damaged_files: Arc::default(),
+            instance_id: RandomState::new().hash_one(()),
             history: ReuseHistory::default(),
             schemas: FileSchemaInterner::default(),
             counters: Counters::new(),
@@ -72,6 +77,11 @@ impl ScanContext {
     /// Adds a tier between the memory cache and the store.
     pub fn with_disk_cache(self, disk_cache: Option<DiskCache>) -> Self {
         Self { disk_cache, ..self }
+    }
+
+    /// Shares the record of damaged files with the catalog that plans this node's scans.
+    pub fn with_damaged_files(self, damaged_files: Arc<DamagedFiles>) -> Self {
+        Self { damaged_files, ..self }
     }
 
     /// Lowers the bytes that each scan loads ahead of its reader. It always loads one row group.
@@ -186,7 +196,7 @@ impl ScanContext {
         let footer = open_file(self, split, has_room).await?.expect("no size is rejected").footer;
         let created_by = footer.get_writer_name().into();
         Ok(FileSummary {
-            fields: footer.schema.fields.clone(),
+            fields: declare_zones(&split.url, &footer),
             row_count: footer.row_count,
             created_by,
             duration_fields: list_duration_fields(&split.url, &footer.metadata),
@@ -197,7 +207,7 @@ impl ScanContext {
 /// What a footer says about a whole Parquet file.
 #[derive(Clone, Debug)]
 pub struct FileSummary {
-    /// The file's columns, in the types that need no conversion.
+    /// The file's columns, in the types that its writer declared.
     pub fields: Fields,
     /// The total of the row groups' row counts.
     pub row_count: u64,

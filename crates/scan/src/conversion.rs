@@ -8,12 +8,13 @@ use arrow::array::{
 };
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{
-    ArrowNativeTypeOp, ArrowPrimitiveType, DataType, Field, FieldRef, Fields, Float32Type,
-    Float64Type, Int64Type, TimeUnit,
+    ArrowNativeTypeOp, ArrowPrimitiveType, DECIMAL128_MAX_PRECISION, DataType, Decimal128Type,
+    Field, FieldRef, Fields, Float32Type, Float64Type, Int64Type, TimeUnit,
 };
 use arrow::error::{ArrowError, Result};
 
 use crate::Constant;
+use crate::int96::convert_to_local_times;
 use crate::intervals::decode_intervals;
 use crate::julian::HybridCalendar;
 
@@ -37,6 +38,8 @@ pub(crate) enum Conversion {
     Primitive,
     /// A date or a timestamp in the hybrid calendar.
     Julian(HybridCalendar),
+    /// An instant that stands for its local time in the zone of this name.
+    LocalTime(Arc<str>),
     Struct(Vec<Source>),
     List(Box<Conversion>),
     /// The conversions of the key and of the value.
@@ -112,6 +115,12 @@ impl Converter<'_> {
                 let offsets = map.offsets().clone();
                 Arc::new(MapArray::try_new(field.clone(), offsets, entries, nulls(), *is_sorted)?)
             }
+            (Conversion::LocalTime(zone_name), _) => {
+                convert_to_local_times(&convert_primitive(array, target)?, zone_name)?
+            }
+            (Conversion::Julian(calendar), _) if array.data_type() == &DataType::Date32 => {
+                convert_primitive(&calendar.convert_array(array)?, target)?
+            }
             (Conversion::Julian(calendar), _) => {
                 calendar.convert_array(&convert_primitive(array, target)?)?
             }
@@ -163,6 +172,17 @@ pub(crate) fn is_convertible(from: &DataType, to: &DataType) -> bool {
     }
 }
 
+/// Like [`is_convertible`], for the further conversions that merging a directory's schemas needs.
+pub(crate) fn is_mergeable(from: &DataType, to: &DataType) -> bool {
+    use DataType::{Decimal128, Float64};
+    match (from, to) {
+        (Decimal128(_, from_scale), Decimal128(_, to_scale)) => from_scale <= to_scale,
+        (Decimal128(..), Float64) => true,
+        (_, Decimal128(..) | Float64) => from.is_integer(),
+        _ => false,
+    }
+}
+
 /// Converts a primitive `array` to the type `target` of a table's field. Timestamps round down.
 pub fn convert_primitive(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
     match (array.data_type(), target) {
@@ -178,7 +198,23 @@ pub fn convert_primitive(array: &ArrayRef, target: &DataType) -> Result<ArrayRef
         (DataType::FixedSizeBinary(_), DataType::Interval(_)) => {
             Ok(Arc::new(decode_intervals(array.as_fixed_size_binary())))
         }
+        (DataType::Int64 | DataType::UInt64 | DataType::Decimal128(_, 0), DataType::Float64) => {
+            check_exact_doubles(array)?;
+            cast_checked(array, target)
+        }
         _ => cast_checked(array, target),
+    }
+}
+
+/// Fails if a double would round one of `integers`, so that two keys could become one.
+fn check_exact_doubles(integers: &ArrayRef) -> Result<()> {
+    let integers = cast_checked(integers, &DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0))?;
+    let mut values = integers.as_primitive::<Decimal128Type>().iter().flatten();
+    match values.find(|&value| value as f64 as i128 != value) {
+        Some(value) => Err(ArrowError::NotYetImplemented(format!(
+            "the integer {value} has no exact value as a double, which its column is in other files"
+        ))),
+        None => Ok(()),
     }
 }
 

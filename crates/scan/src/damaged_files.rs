@@ -1,40 +1,98 @@
 //! Keeps what was cached of a damaged file from outliving its repair.
 //!
 //! A restored Iceberg file has the URL, size and commit of the damaged one. Other columns than the
-//! one that failed may have been decoded to wrong values, and cached. So a file that proves corrupt
-//! gets a new key, which abandons all of its entries.
+//! one that failed may have been decoded to wrong values, and cached, at any node. So each time that
+//! a file proves corrupt it gets a new *epoch*, which nodes exchange. The epoch is part of the file's
+//! cache key, and planning adds it to the file's generation, and so to the keys of all derived results.
 
 use parking_lot::RwLock;
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use shoal_core::{Error, ErrorKind};
+use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::cache::FileKey;
-use crate::{ScanContext, Split};
+use crate::cache::{FileKey, compute_hash};
+use crate::{DeleteFile, Deletes, ScanContext, ScanSpec, Split};
 
-/// The keys under which a file proved corrupt. The disk cache has those of earlier processes.
+/// The hash of each damaged file's URL, and its epoch.
+pub type FileEpochs = Vec<(u128, u64)>;
+
+/// The files that have proved corrupt at any node of the cluster.
 #[derive(Default)]
-pub(crate) struct AbandonedKeys(RwLock<FxHashSet<FileKey>>);
+pub struct DamagedFiles {
+    epochs: RwLock<FxHashMap<u128, u64>>,
+    detections: watch::Sender<()>,
+}
+
+impl DamagedFiles {
+    /// Returns what another node passes to [`ScanContext::merge_epochs`].
+    pub fn list_epochs(&self) -> FileEpochs {
+        self.epochs.read().iter().map(|(&url_hash, &epoch)| (url_hash, epoch)).collect()
+    }
+
+    /// Returns a receiver that is notified when a file proves corrupt at this node.
+    pub fn watch_detections(&self) -> watch::Receiver<()> {
+        self.detections.subscribe()
+    }
+
+    /// Adds its epoch to the generation of each data and delete file of a scan that is being planned.
+    pub fn apply_epochs(&self, spec: &mut ScanSpec, splits: &mut [Split]) {
+        let epochs = self.epochs.read().clone();
+        if epochs.is_empty() {
+            return;
+        }
+        let apply_epoch = |url: &str, generation: &mut u64| {
+            *generation = generation.wrapping_add(*epochs.get(&hash_url(url)).unwrap_or(&0));
+        };
+        let update_file = |file: &mut DeleteFile| apply_epoch(&file.url, &mut file.generation);
+        spec.delete_groups.iter_mut().flat_map(|group| &mut group.files).for_each(update_file);
+        for split in splits {
+            apply_epoch(&split.url, &mut split.generation);
+            for deletes in &mut split.deletes {
+                if let Deletes::Vector { file, .. } | Deletes::Positions(file) = deletes {
+                    update_file(file);
+                }
+            }
+        }
+    }
+}
 
 impl ScanContext {
-    /// Returns the key of the cache entries for the file of `split`.
-    pub(crate) fn get_file_key(&self, split: &Split) -> FileKey {
-        let (mut key, abandoned) = (FileKey::new(split), self.abandoned_keys.0.read());
-        while abandoned.contains(&key)
-            || self.disk_cache.as_ref().is_some_and(|it| it.is_abandoned(key))
-        {
-            key = FileKey(xxh3_128(&key.0.to_le_bytes()));
+    /// Abandons the cache entries of the files whose epoch is higher in `peer_epochs`.
+    pub fn merge_epochs(&self, peer_epochs: FileEpochs) {
+        for (url_hash, peer_epoch) in peer_epochs {
+            self.update_epoch(url_hash, |epoch| epoch.max(peer_epoch));
         }
-        key
     }
 
-    /// Abandons the entries under `key` if `error` says that their file is corrupt.
-    pub(crate) fn abandon_if_corrupt(&self, key: FileKey, error: &Error) {
-        if error.kind == ErrorKind::Corrupt
-            && self.abandoned_keys.0.write().insert(key)
-            && let Some(disk_cache) = &self.disk_cache
-        {
-            disk_cache.mark_abandoned(key);
+    /// Returns the key of the cache entries for the file of `split`.
+    pub(crate) fn get_file_key(&self, split: &Split) -> FileKey {
+        let (key, url_hash) = (FileKey::new(split), hash_url(&split.url));
+        let epoch = self.damaged_files.epochs.read().get(&url_hash).copied();
+        // The disk cache remembers the damage that an earlier process knew of, but not its epoch.
+        let is_damaged = epoch.is_some()
+            || self.disk_cache.as_ref().is_some_and(|it| it.is_abandoned(FileKey(url_hash)));
+        if is_damaged { FileKey(compute_hash((key, epoch, self.instance_id))) } else { key }
+    }
+
+    /// Abandons the cache entries for the file of `split` if `error` says that it is corrupt.
+    pub(crate) fn abandon_if_corrupt(&self, split: &Split, error: &Error) {
+        if error.kind == ErrorKind::Corrupt {
+            self.update_epoch(hash_url(&split.url), |epoch| epoch.wrapping_add(1));
+            self.damaged_files.detections.send_replace(());
         }
     }
+
+    fn update_epoch(&self, url_hash: u128, update: impl FnOnce(u64) -> u64) {
+        let mut epochs = self.damaged_files.epochs.write();
+        let epoch = epochs.entry(url_hash).or_insert_with(|| {
+            self.disk_cache.iter().for_each(|cache| cache.mark_abandoned(FileKey(url_hash)));
+            0
+        });
+        *epoch = update(*epoch);
+    }
+}
+
+fn hash_url(url: &str) -> u128 {
+    xxh3_128(url.as_bytes())
 }

@@ -101,7 +101,7 @@ impl RowGroupDecoder {
         let readers =
             cached_columns.into_iter().zip(&row_group.projection.columns).map(open_reader);
         let readers = run_decoder(&split.url, || Ok(readers.collect()))
-            .inspect_err(|error| context.abandon_if_corrupt(row_group.file, error))?;
+            .inspect_err(|error| context.abandon_if_corrupt(split, error))?;
         let segments = row_group.pages.as_ref().map_or(0..usize::MAX, |it| it.segments.clone());
         let get_position = |segment_index: usize| {
             let row_index = (segment_index.saturating_mul(segment_row_count) as u64)
@@ -140,8 +140,7 @@ impl RowGroupDecoder {
             }
             run_decoder(&split.url, || self.decode_segment(context, spec, split))
         };
-        read.await
-            .inspect_err(|error| context.abandon_if_corrupt(self.loaded.row_group.file, error))
+        read.await.inspect_err(|error| context.abandon_if_corrupt(split, error))
     }
 
     fn decode_segment(

@@ -1,11 +1,12 @@
 //! Arrow's durations. Parquet stores them as plain integers, so only the Arrow schema that is embedded
 //! in a footer has their unit.
 
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::datatypes::{DataType, Schema, TimeUnit};
 use parquet::arrow::{ARROW_SCHEMA_META_KEY, parquet_to_arrow_schema};
-use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData};
+use parquet::file::metadata::{ColumnChunkMetaData, FileMetaData, ParquetMetaData};
 
 use crate::error::run_decoder;
+use crate::footer::get_footer_value;
 
 /// A field, at any depth, that was written as a duration.
 #[derive(Clone, Debug)]
@@ -16,16 +17,17 @@ pub struct DurationField {
     pub unit: TimeUnit,
 }
 
-/// Omits the fields that have only NULL. Returns nothing if the embedded schema is invalid, because
-/// the file is readable without it.
-pub(crate) fn list_duration_fields(url: &str, footer: &ParquetMetaData) -> Box<[DurationField]> {
-    let metadata = footer.file_metadata();
+/// Returns the embedded Arrow schema. An invalid one is ignored, because the file is readable without it.
+pub(crate) fn read_arrow_schema(url: &str, metadata: &FileMetaData) -> Option<Schema> {
+    get_footer_value(metadata, ARROW_SCHEMA_META_KEY)?;
     let entries = metadata.key_value_metadata();
+    run_decoder(url, || parquet_to_arrow_schema(metadata.schema_descr(), entries)).ok()
+}
+
+/// Omits the fields that have only NULL.
+pub(crate) fn list_duration_fields(url: &str, footer: &ParquetMetaData) -> Box<[DurationField]> {
     let mut durations = Vec::new();
-    if entries.into_iter().flatten().any(|entry| entry.key == ARROW_SCHEMA_META_KEY)
-        && let Ok(schema) =
-            run_decoder(url, || parquet_to_arrow_schema(metadata.schema_descr(), entries))
-    {
+    if let Some(schema) = read_arrow_schema(url, footer.file_metadata()) {
         collect_durations(&DataType::Struct(schema.fields), &mut Vec::new(), &mut durations);
     }
     let has_values = |index: usize| {

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::{ConvertedType, LogicalType, Type as PhysicalType};
 use parquet::errors::Result;
-use parquet::schema::types::{ColumnDescPtr, ColumnDescriptor, SchemaDescPtr, SchemaDescriptor};
+use parquet::schema::types::{ColumnDescriptor, SchemaDescPtr, SchemaDescriptor};
 
 use crate::intervals::remove_interval_annotations;
 use crate::julian::HybridCalendar;
@@ -32,37 +32,37 @@ impl FileSchema {
     fn new(descriptor: SchemaDescPtr, calendar: HybridCalendar) -> Result<Self> {
         let root = add_list_levels(&descriptor.root_schema_ptr())?;
         let default_schema = parquet_to_arrow_schema(&SchemaDescriptor::new(root.clone()), None)?;
-        let mut columns = descriptor.columns().iter();
-        let fields = default_schema.fields().iter();
-        let fields = fields.map(|field| choose_decoded_type(field, &mut columns)).collect();
+        let fields =
+            map_primitive_fields(default_schema.fields(), &descriptor, choose_decoded_type);
         let root = remove_interval_annotations(&root)?;
         Ok(Self { descriptor, decoder_descriptor: SchemaDescriptor::new(root), fields, calendar })
     }
 }
 
-/// Replaces the default Arrow types in `field`, consuming its Parquet columns from `columns`.
-fn choose_decoded_type<'a>(
-    field: &FieldRef,
-    columns: &mut impl Iterator<Item = &'a ColumnDescPtr>,
-) -> FieldRef {
-    let data_type = match field.data_type() {
-        DataType::Struct(children) => DataType::Struct(
-            children.iter().map(|child| choose_decoded_type(child, columns)).collect(),
-        ),
-        DataType::List(element) => DataType::List(choose_decoded_type(element, columns)),
-        DataType::Map(entries, is_sorted) => {
-            DataType::Map(choose_decoded_type(entries, columns), *is_sorted)
-        }
-        _ => {
-            return columns
-                .next()
-                .map_or(field.clone(), |column| choose_primitive_type(field, column));
-        }
-    };
-    Arc::new(field.as_ref().clone().with_data_type(data_type))
+/// Replaces each primitive field in `fields` by the result of `map` for it and its Parquet column.
+pub(crate) fn map_primitive_fields(
+    fields: &Fields,
+    descriptor: &SchemaDescriptor,
+    mut map: impl FnMut(&Field, &ColumnDescriptor) -> Field,
+) -> Fields {
+    fn map_field(field: &Field, map: &mut impl FnMut(&Field) -> Field) -> FieldRef {
+        let data_type = match field.data_type() {
+            DataType::Struct(children) => {
+                DataType::Struct(children.iter().map(|child| map_field(child, map)).collect())
+            }
+            DataType::List(element) => DataType::List(map_field(element, map)),
+            DataType::Map(entries, is_sorted) => DataType::Map(map_field(entries, map), *is_sorted),
+            _ => return Arc::new(map(field)),
+        };
+        Arc::new(field.clone().with_data_type(data_type))
+    }
+    let mut columns = descriptor.columns().iter();
+    let mut map_next =
+        |field: &Field| columns.next().map_or_else(|| field.clone(), |column| map(field, column));
+    fields.iter().map(|field| map_field(field, &mut map_next)).collect()
 }
 
-fn choose_primitive_type(field: &Field, column: &ColumnDescriptor) -> FieldRef {
+fn choose_decoded_type(field: &Field, column: &ColumnDescriptor) -> Field {
     let mut field = field.clone().with_data_type(match field.data_type() {
         DataType::Utf8 => DataType::Utf8View,
         // The symbols of Avro, Protobuf and Thrift enums are text.
@@ -78,7 +78,7 @@ fn choose_primitive_type(field: &Field, column: &ColumnDescriptor) -> FieldRef {
     if column.logical_type_ref() == Some(&LogicalType::Uuid) {
         field.metadata_mut().insert("ARROW:extension:name", "arrow.uuid");
     }
-    Arc::new(field)
+    field
 }
 
 /// Gives equal schemas one address, by which a scan finds what it has derived from them.

@@ -11,10 +11,11 @@ use futures::future::try_join_all;
 use parquet::errors::ParquetError;
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{
-    ColumnChunkMetaData, FooterTail, ParquetMetaData, ParquetMetaDataOptions,
+    ColumnChunkMetaData, FileMetaData, FooterTail, ParquetMetaData, ParquetMetaDataOptions,
     ParquetMetaDataReader, ParquetStatisticsPolicy, RowGroupMetaData,
 };
 use shoal_core::{Error, ErrorKind, Result};
+use tokio::sync::OnceCell;
 
 use crate::cache::FileKey;
 use crate::error::{create_corrupt_error, run_decoder};
@@ -42,6 +43,8 @@ pub(crate) struct Footer {
     /// The position in the file of the first row of each row group.
     pub(crate) row_group_positions: Vec<u64>,
     pub(crate) row_count: u64,
+    /// The real size of the file, once a response has shown it.
+    pub(crate) file_size: OnceCell<u64>,
     pub(crate) memory_bytes: usize,
 }
 
@@ -166,6 +169,11 @@ pub(crate) async fn open_file<F: Future<Output = bool>>(
         reservation = reserve_memory(length.min(split.file_size as usize)).await?;
         let encoded = read_encoded_footer(context, split, &suffix, length).await?;
         let footer = decode_or_repair_footer(context, url, &encoded)?;
+        let requested_bytes =
+            if small_file.is_some() { SMALL_FILE_BYTES } else { FOOTER_READ_BYTES };
+        if (suffix.len() as u64) < requested_bytes {
+            footer.file_size.set(suffix.len() as u64).ok();
+        }
         if is_first_read {
             if let Some(disk_cache) = &context.disk_cache {
                 disk_cache.insert_footer(context, key, &encoded);
@@ -188,6 +196,12 @@ pub(crate) async fn open_file<F: Future<Output = bool>>(
         file_reservation: Reservation::default(),
         _reservation: reservation,
     }))
+}
+
+/// Returns the value that the writer stored under `key`.
+pub(crate) fn get_footer_value<'a>(metadata: &'a FileMetaData, key: &str) -> Option<&'a str> {
+    let entry = metadata.key_value_metadata()?.iter().find(|entry| entry.key == key)?;
+    Some(entry.value.as_deref().unwrap_or_default())
 }
 
 /// Returns the byte range of a column chunk of a [`Footer`].
@@ -270,6 +284,7 @@ fn decode_footer(context: &ScanContext, encoded: &[u8]) -> Result<Footer, Parque
         row_group_offsets,
         row_group_positions,
         row_count,
+        file_size: OnceCell::new(),
     })
 }
 

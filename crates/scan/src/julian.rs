@@ -11,6 +11,8 @@ use arrow::error::{ArrowError, Result};
 use parquet::basic::Type as PhysicalType;
 use parquet::file::metadata::FileMetaData;
 
+use crate::footer::get_footer_value;
+use crate::int96::get_writer_zone;
 use crate::legacy_zones::LegacyZone;
 
 /// 1582-10-15, in days since 1970.
@@ -31,14 +33,13 @@ pub(crate) struct HybridCalendar {
     has_int96_timestamps: bool,
     /// The time zone in which timestamps were converted. UTC is assumed if the footer names none.
     zone_name: Option<Arc<str>>,
+    /// See [`get_writer_zone`].
+    pub(crate) int96_zone_name: Option<Arc<str>>,
 }
 
 impl HybridCalendar {
     pub(crate) fn from_metadata(metadata: &FileMetaData) -> Self {
-        let get_value = |key: &str| {
-            let entry = metadata.key_value_metadata()?.iter().find(|entry| entry.key == key)?;
-            Some(entry.value.as_deref().unwrap_or_default())
-        };
+        let get_value = |key: &str| get_footer_value(metadata, key);
         let is_spark_legacy = |first_gregorian_version: [u32; 2], key| {
             get_value("org.apache.spark.version").is_some_and(|version| {
                 let numbers = version.split('.').map_while(|number| number.parse::<u32>().ok());
@@ -51,6 +52,7 @@ impl HybridCalendar {
             has_int64_timestamps,
             has_int96_timestamps: is_spark_legacy([3, 1], "org.apache.spark.legacyINT96"),
             zone_name: get_value("org.apache.spark.timeZone").map(Arc::from),
+            int96_zone_name: get_writer_zone(metadata).map(Arc::from),
         }
     }
 

@@ -38,6 +38,7 @@ mod filter;
 mod footer;
 mod footer_repair;
 mod fragment_cache;
+mod int96;
 mod intervals;
 mod julian;
 mod legacy_lists;
@@ -64,6 +65,7 @@ mod zstd_pages;
 pub use constant::Constant;
 pub use context::{FileSummary, ScanContext};
 pub use conversion::convert_primitive;
+pub use damaged_files::{DamagedFiles, FileEpochs};
 pub use deletes::{
     DeleteFile, DeleteGroup, Deletes, contains_uuid, find_uuid, get_url_suffix, is_same_data_file,
 };
@@ -76,6 +78,7 @@ pub use fragment_cache::{
     CachedResult, IndexLookup, PartialResult, ResultScope, ResultSlot, ReuseMode, ReuseOptions,
     ReusePlan, ScanScope, ScopedResult, UnitResult,
 };
+pub use int96::has_undeclared_zone;
 pub use ranges::{ColumnRange, declare_ranges, remove_split_details};
 pub use segment::Segment;
 pub use sharing::WeakMap;

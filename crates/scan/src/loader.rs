@@ -9,8 +9,10 @@ use datafusion::physical_expr::{
     PhysicalExpr, PhysicalExprRef, conjunction_opt, split_conjunction,
 };
 use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicateBuilder};
+use futures::TryFutureExt;
+use futures::future::try_join_all;
 use parking_lot::Mutex;
-use shoal_core::Result;
+use shoal_core::{Error, Result};
 
 use crate::cache::{CachedVectors, RowGroupKey};
 use crate::chunks::{MAX_CONCURRENT_REQUESTS, load_chunks};
@@ -18,7 +20,7 @@ use crate::deletes::{GroupKeys, add_row_filters};
 use crate::error::run_decoder;
 use crate::file_schema::FileSchema;
 use crate::footer::open_files;
-use crate::manifest_checks::{check_column_bounds, check_file_totals};
+use crate::manifest_checks::{check_file_size, check_footer};
 use crate::memory::{Reservation, can_read_ahead};
 use crate::projection::{ProjectedColumn, Projection};
 use crate::pruning::{has_only_ordered_casts, prune_row_groups};
@@ -255,17 +257,20 @@ impl Loader {
         self.round_split_count = MAX_CONCURRENT_REQUESTS.min(files.len() + files.len() / 4 + 1);
 
         let mut row_groups = Vec::with_capacity(files.len());
+        let mut size_checks = Vec::new();
         for ((split, file), split_index) in splits.iter().zip(&files).zip(first_index..) {
-            let scan = &self.scan;
-            let check_file = async {
-                check_file_totals(context, split, &file.footer).await?;
-                let projection = scan.get_projection(split, &file.footer.schema, false)?;
-                check_column_bounds(context, &scan.spec, split, &file.footer, &projection).await?;
-                Ok(projection)
-            };
-            let projection = check_file
-                .await
-                .inspect_err(|error| context.abandon_if_corrupt(file.key, error))?;
+            let abandon_file = |error: &Error| context.abandon_if_corrupt(split, error);
+            let projection = self
+                .scan
+                .get_projection(split, &file.footer.schema, false)
+                .inspect_err(abandon_file)?;
+            let unconfirmed_error = check_footer(&self.scan.spec, split, &file.footer, &projection)
+                .inspect_err(abandon_file)?;
+            if let Some(error) = unconfirmed_error {
+                size_checks.push(
+                    check_file_size(context, split, &file.footer, error).inspect_err(abandon_file),
+                );
+            }
             let rows = file.key.with_constants(&split.constants);
             let indices = file.footer.list_row_groups(split).filter(|&index| {
                 split
@@ -295,6 +300,7 @@ impl Loader {
                 row_group
             }));
         }
+        try_join_all(size_checks).await?;
         // Filtering cached vectors costs less than preparing to prune them.
         if !row_groups.iter().all(SelectedRowGroup::is_cached)
             && let Some(predicate) = self.scan.get_pruning_predicate()

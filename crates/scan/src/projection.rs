@@ -5,9 +5,10 @@ use std::sync::{Arc, OnceLock};
 
 use arrow::datatypes::{DataType, Field, FieldRef, Fields};
 use parquet::arrow::{FieldLevels, ProjectionMask, parquet_to_arrow_field_levels};
+use parquet::basic::Type as PhysicalType;
 use parquet::errors::{ParquetError, Result};
 
-use crate::conversion::{Conversion, Source, is_convertible};
+use crate::conversion::{Conversion, Source, is_convertible, is_mergeable};
 use crate::file_schema::FileSchema;
 use crate::{MappedField, ScanSpec, get_field_id};
 
@@ -105,6 +106,8 @@ struct FileField<'a> {
     id: Option<i32>,
     /// The index of the field's first Parquet column.
     column_index: usize,
+    /// The names in the field's entry of the name mapping.
+    aliases: &'a [String],
     child_mapping: &'a [MappedField],
 }
 
@@ -112,7 +115,14 @@ impl<'a> FileField<'a> {
     fn new(field: &'a FieldRef, name: &str, column_index: usize, map: &'a [MappedField]) -> Self {
         let entry = map.iter().find(|entry| entry.names.iter().any(|mapped| mapped == name));
         let id = get_field_id(field).or(entry.and_then(|entry| entry.field_id));
-        Self { field, id, column_index, child_mapping: entry.map_or(&[], |entry| &entry.fields) }
+        let aliases = entry.map_or(&[][..], |entry| &entry.names);
+        Self {
+            field,
+            id,
+            column_index,
+            aliases,
+            child_mapping: entry.map_or(&[], |entry| &entry.fields),
+        }
     }
 
     /// Returns the child that a name mapping calls `name`, whatever the file calls it.
@@ -185,6 +195,7 @@ impl Matcher<'_> {
             _ if is_constant => get_field_id(child.field) == target_id,
             (Some(target_id), Some(child_id)) => target_id == child_id,
             (Some(_), None) if !self.uses_names => false,
+            (None, _) if child.aliases.contains(target.name()) => true,
             _ => target.name() == child.field.name(),
         })
     }
@@ -240,16 +251,23 @@ impl Matcher<'_> {
                 let key = self.match_types(target_key, &file.get_child(key, "key", 0))?;
                 Conversion::Map(Box::new([key, self.match_types(target_value, &value)?]))
             }
-            (file_type, target_type) if is_convertible(file_type, target_type) => {
+            (file_type, target_type)
+                if is_convertible(file_type, target_type)
+                    || get_field_id(target).is_none() && is_mergeable(file_type, target_type) =>
+            {
                 self.column_indices.push(file.column_index);
                 let FileSchema { descriptor, calendar, .. } = self.file_schema;
                 let physical_type = descriptor.column(file.column_index).physical_type();
-                // Iceberg's readers and bounds take the values of an imported file as Gregorian.
-                match get_field_id(target).is_none()
-                    && calendar.is_used_by(physical_type, file_type)
-                {
-                    true => Conversion::Julian(calendar.clone()),
-                    false => Conversion::Primitive,
+                match &calendar.int96_zone_name {
+                    // Iceberg's readers and bounds take the values of an imported file as stored.
+                    _ if get_field_id(target).is_some() => Conversion::Primitive,
+                    Some(name) if physical_type == PhysicalType::INT96 => {
+                        Conversion::LocalTime(name.clone())
+                    }
+                    _ if calendar.is_used_by(physical_type, file_type) => {
+                        Conversion::Julian(calendar.clone())
+                    }
+                    _ => Conversion::Primitive,
                 }
             }
             (file_type, target_type) => {

@@ -12,14 +12,14 @@ use crate::{Constant, DeleteGroup};
 
 /// Increase it whenever a field takes other values from the same file: the disk cache outlives
 /// an upgrade.
-const CONVERSION_VERSION: u8 = 1;
+const CONVERSION_VERSION: u8 = 2;
 
 /// The columns that a scan produces, and the rules that find them in a data file.
 ///
 /// A field that has `PARQUET:field_id` metadata takes its values from the first of these that
 /// exists, at any depth: the file's field with that ID, the split's constant, the file's field that
 /// `name_mapping` gives that ID, the entry in `defaults`, NULL. A field without an ID is matched
-/// by name.
+/// by name, or by another name of the same entry in `name_mapping`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ScanSpec {
     /// The qualified table name, for plans and error messages.

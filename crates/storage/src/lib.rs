@@ -405,7 +405,13 @@ impl Storage {
         Some(format!("/{}", location.path).into())
     }
 
-    async fn head(&self, url: &str) -> Result<ObjectMeta> {
+    /// Returns whether [`Self::list_range`] at `url` reads less than the whole directory.
+    pub fn can_list_ranges(&self, url: &str) -> bool {
+        Location::parse(url).is_ok_and(|it| !client::is_directory_bucket(it.authority))
+    }
+
+    /// Returns the size and version of the object at `url`.
+    pub async fn head(&self, url: &str) -> Result<ObjectMeta> {
         self.spawn(url, |bucket, path| {
             let scope = self.get_permit_scope(&path);
             async move {

@@ -1,5 +1,6 @@
 """Queries on a table whose requests stall, beside a query on another table of its bucket."""
 
+import json
 import secrets
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +13,7 @@ from support.local_nodes import LocalNodes, run_query
 from support.nodes import wait_until
 from tables.test_table_resources import start_node_with_catalog
 
-QUERY_COUNT = 200
+QUERY_COUNT = 300
 SHARED_PERMIT_COUNT = 256
 # A stalled read holds its permit for at least 20 s.
 HEALTHY_QUERY_TIMEOUT_SECONDS = 10
@@ -21,13 +22,22 @@ HEALTHY_QUERY_TIMEOUT_SECONDS = 10
 def test_stalled_table_does_not_block_another_table(binary_directory, stand_in, tmp_path):
     bucket, filesystem = f"lake-{secrets.token_hex(4)}", stand_in.create_filesystem()
     stand_in.create_bucket(bucket)
-    for name in ("archive", "events"):
-        path = f"{bucket}/db/{name}/0.parquet"
-        pq.write_table(pa.table({"id": [1]}), path, filesystem=filesystem)
+    pq.write_table(pa.table({"id": [1]}), f"{bucket}/db/events/0.parquet", filesystem=filesystem)
+    # Queries share a table's listing, so each stalls on the manifest list of its own snapshot.
+    directory = f"{bucket}/db/archive/metadata"
+    snapshots = [
+        {"snapshot-id": it, "timestamp-ms": 0, "manifest-list": f"s3://{directory}/snap-{it}.avro"}
+        for it in range(1, QUERY_COUNT + 1)
+    ]
+    schema = {"type": "struct", "fields": []}
+    with filesystem.open_output_stream(f"{directory}/v1.metadata.json") as output:
+        output.write(
+            json.dumps({"format-version": 1, "schema": schema, "snapshots": snapshots}).encode()
+        )
     stalled_paths, may_continue = [], threading.Event()
 
     def stall_request(request) -> None:
-        if "archive" in request.path:
+        if "snap-" in request.path:
             stalled_paths.append(request.path)
             may_continue.wait()
 
@@ -38,8 +48,9 @@ def test_stalled_table_does_not_block_another_table(binary_directory, stand_in, 
     ):
         node = start_node_with_catalog(nodes, f"s3://{bucket}", proxy)
         try:
-            for _ in range(QUERY_COUNT):
-                executor.submit(run_query, node, "SELECT id FROM db.archive")
+            for snapshot in snapshots:
+                sql = f"SELECT count(*) FROM db.archive FOR VERSION AS OF {snapshot['snapshot-id']}"
+                executor.submit(run_query, node, sql)
             wait_until(lambda: len(stalled_paths) >= SHARED_PERMIT_COUNT)
             healthy_query = executor.submit(run_query, node, "SELECT id FROM db.events")
             assert healthy_query.result(HEALTHY_QUERY_TIMEOUT_SECONDS) == [(1,)]

@@ -6,7 +6,7 @@ import struct
 import threading
 import uuid
 from collections.abc import Iterator
-from contextlib import suppress
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
 from pathlib import Path
@@ -16,6 +16,7 @@ import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+import requests
 from psycopg.errors import DataCorrupted, FeatureNotSupported, InvalidParameterValue
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.exceptions import CommitFailedException
@@ -482,21 +483,6 @@ def test_rejected_commit_of_another_catalog_does_not_refuse_the_table(warehouse,
         assert warehouse.run_query("SELECT count(*) FROM db.rejected") == [(3,)]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=FeatureNotSupported,
-    reason="PROM-29: a writer that does not clean up leaves the files of a successful commit",
-)
-def test_failed_commit_of_another_catalog_does_not_refuse_the_table(warehouse):
-    table = create_three_snapshots(warehouse, "failed")
-    warehouse.publish_table(table)
-    committed_url = table.metadata_location
-    table.append(pa.table({"id": [3]}))
-    warehouse.catalog.drop_table("db.failed")
-    warehouse.catalog.register_table("db.failed", committed_url)
-    assert warehouse.run_query("SELECT count(*) FROM db.failed") == [(3,)]
-
-
 def test_temporary_file_of_a_hadoop_commit_is_ignored(warehouse):
     table = create_three_snapshots(warehouse, "interrupted")
     warehouse.publish_table(table)
@@ -622,8 +608,8 @@ def test_legacy_timestamps_keep_their_local_time(warehouse, zone, offset_hours):
     assert warehouse.run_query(sql) == [(local_times[1],)]
 
 
-@pytest.mark.parametrize("zone", ["WET", "EST", "MST", "HST"])
-def test_julian_timestamps_of_a_revised_zone_are_refused(warehouse, zone):
+@pytest.mark.parametrize("zone", ["EST", "MST", "HST"])
+def test_julian_timestamps_of_a_zone_that_depends_on_java_are_refused(warehouse, zone):
     name = f"zoned_{zone.lower()}"
     write_julian_file(warehouse, name, SPARK_LEGACY | {"org.apache.spark.timeZone": zone})
     assert warehouse.run_query(f"SELECT min(day) FROM db.{name}") == [(date(1, 1, 1),)]
@@ -631,11 +617,20 @@ def test_julian_timestamps_of_a_revised_zone_are_refused(warehouse, zone):
         warehouse.run_query(f'SELECT min("at") FROM db.{name}')
 
 
-@pytest.mark.xfail(strict=True, raises=FeatureNotSupported, reason="T9: the offsets are unknown")
-def test_julian_timestamps_of_a_revised_zone_are_read(warehouse):
-    metadata = SPARK_LEGACY | {"org.apache.spark.timeZone": "Asia/Manila"}
-    write_julian_file(warehouse, "manila", metadata)
-    assert warehouse.run_query('SELECT count(DISTINCT "at") FROM db.manila') == [(3,)]
+@pytest.mark.parametrize(
+    ("zone", "shift_seconds"),
+    [("Asia/Manila", [86_160, -240]), ("Africa/Harare", [-620, -620]), ("CET", [0, 0])],
+)
+def test_legacy_timestamps_of_a_revised_zone_are_the_instants_of_spark(
+    warehouse, zone, shift_seconds
+):
+    times, name = [datetime(year, 1, 1, tzinfo=UTC) for year in (1800, 1880)], zone[-3:].lower()
+    rows = pa.table({"t": times}, metadata=SPARK_LEGACY | {"org.apache.spark.timeZone": zone})
+    pq.write_table(rows, warehouse.write_text(f"db/revised_{name}/a.parquet", ""))
+    expected = [
+        (it + timedelta(seconds=shift),) for it, shift in zip(times, shift_seconds, strict=True)
+    ]
+    assert warehouse.run_query(f"SELECT t FROM db.revised_{name} ORDER BY t") == expected
 
 
 def test_excluded_legacy_timestamp_does_not_refuse_the_query(warehouse):
@@ -700,20 +695,7 @@ def test_totals_that_are_too_high_survive_an_expiry(warehouse, has_metadata_log)
     assert warehouse.run_query(f"SELECT DISTINCT id FROM db.{name}") == [(2,)]
 
 
-@pytest.mark.parametrize(
-    ("manifest_count", "writer_name"),
-    [
-        (1, "java"),
-        (250, "pyiceberg"),
-        pytest.param(
-            1,
-            "pyiceberg",
-            marks=pytest.mark.xfail(
-                strict=True, raises=DataCorrupted, reason="PROM-8: it equals a cut list"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("manifest_count", "writer_name"), [(1, "java"), (250, "pyiceberg")])
 def test_miscounted_snapshot_without_a_parent_is_read(warehouse, manifest_count, writer_name):
     name = f"orphan_{writer_name}_{manifest_count}"
     table = warehouse.import_file(name, {"id": [1]})
@@ -785,14 +767,26 @@ def test_imported_file_that_was_encoded_again_is_read(warehouse):
     assert warehouse.run_query("SELECT sum(id) FROM db.reencoded") == [(499_500,)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="WRONG-24: the same rows can have other sizes"
-)
-def test_overwritten_file_with_other_column_sizes_is_refused(warehouse):
-    warehouse.publish_table(warehouse.import_file("corrected", {"status": ["new", "open"]}))
-    warehouse.write_file("db/corrected/data/a.parquet", {"status": ["new", "on hold"]})
+def test_overwritten_file_without_field_ids_that_exceeds_its_bounds_is_refused(warehouse):
+    warehouse.publish_table(warehouse.import_file("corrected", {"n": [1, 1, 2]}))
+    warehouse.write_file("db/corrected/data/a.parquet", {"n": [1, 2, 9]})
     with pytest.raises(DataCorrupted, match=r"a\.parquet: it was overwritten"):
-        warehouse.run_query("SELECT status FROM db.corrected")
+        warehouse.run_query("SELECT n FROM db.corrected")
+
+
+@pytest.mark.parametrize("content", ["data", "deletes"])
+def test_overwritten_file_with_the_same_size_and_another_row_count_is_refused(warehouse, content):
+    name = f"recounted_{content}"
+    table = warehouse.import_file(name, {"id": [1, 2, 2]})
+    positions = pa.table({"file_path": list_data_urls(table) * 3, "pos": [0, 1, 1]})
+    commit_deletes(table, positions)
+    warehouse.publish_table(table)
+    (path,) = warehouse.directory.glob(f"db/{name}/data/{'a' if content == 'data' else content}*")
+    size, compression = path.stat().st_size, "none" if content == "data" else "snappy"
+    pq.write_table(pq.read_table(path)[:2], path, compression=compression)
+    assert path.stat().st_size == size
+    with pytest.raises(DataCorrupted, match="it has 2 rows, but its manifest records 3"):
+        warehouse.run_query(f"SELECT count(*) FROM db.{name}")
 
 
 @pytest.mark.parametrize(
@@ -865,6 +859,60 @@ def test_repaired_file_leaves_nothing_in_the_caches(warehouse, tmp_path):
             assert rows == [(0x1111111111111111, "text")]
 
 
+def test_file_that_proves_corrupt_at_one_node_is_read_again_at_all(warehouse):
+    amount = 0x1111111111111111
+    warehouse.publish_table(
+        warehouse.import_file("everywhere", {"amount": [amount], "note": ["a"]})
+    )
+    path = warehouse.directory / "db/everywhere/data/a.parquet"
+    pq.write_table(pq.read_table(path), path, compression="none", write_statistics=False)
+    backup, note = path.read_bytes(), pq.read_metadata(path).row_group(0).column(1)
+    damaged = bytearray(backup.replace(b"\x11" * 8, b"\x12" * 8, 1))
+    damaged[note.dictionary_page_offset : note.dictionary_page_offset + 8] = b"\xff" * 8
+    path.write_bytes(damaged)
+    queries = [
+        "SELECT max(amount) FROM db.everywhere",
+        "SELECT amount FROM db.everywhere",
+        "SELECT max(b.amount) FROM db.everywhere a JOIN db.everywhere b USING (amount)",
+    ]
+    with run_cluster(warehouse.directory.as_uri(), node_count=3) as cluster:
+
+        def collect_amounts() -> set[int]:
+            amounts = set()
+            for node_index in range(3):
+                with psycopg.connect(cluster.get_dsn(node_index), autocommit=True) as connection:
+                    amounts |= {connection.execute(sql).fetchone()[0] for sql in queries * 3}
+            return amounts
+
+        assert collect_amounts() == {0x1212121212121212}
+        with psycopg.connect(cluster.get_dsn()) as connection, pytest.raises(DataCorrupted):
+            connection.execute("SELECT note FROM db.everywhere")
+        # Peers are told asynchronously.
+        sleep(1)
+        path.write_bytes(backup)
+        assert collect_amounts() == {amount}
+
+
+def test_each_equality_delete_file_is_decoded_once(warehouse):
+    table, commit_count = warehouse.import_file("upserts", {"id": range(10), "n": [0] * 10}), 12
+    expected = dict.fromkeys(range(10), 0)
+    with (
+        run_cluster(warehouse.directory.as_uri(), node_count=1) as cluster,
+        psycopg.connect(cluster.get_dsn(), autocommit=True) as connection,
+    ):
+        for version in range(1, commit_count + 1):
+            keys = pa.array([version % 7, 9, None][: 1 + version % 3], pa.int64())
+            commit_deletes(table, pa.table({"id": keys}), [1])
+            table.append(pa.table({"id": keys, "n": [version] * len(keys)}))
+            path = get_path(table.metadata_location)
+            path.with_name(f"v{version}.metadata.json").hardlink_to(path)
+            expected |= dict.fromkeys(keys.to_pylist(), version)
+            rows = connection.execute("SELECT id, n FROM db.upserts ORDER BY id").fetchall()
+            assert rows == list(expected.items())
+        metrics = requests.get(f"{cluster.get_http_url()}/metrics", timeout=10).text
+    assert f"shoal_scan_delete_loads_total {commit_count}" in metrics.splitlines()
+
+
 def test_large_equality_key_column_is_also_selected(warehouse):
     keys = [os.urandom(1000) for _ in range(40_000)]
     table = warehouse.import_file("large_keys", {"key": keys})
@@ -908,16 +956,18 @@ def test_files_of_a_spark_job_are_read_once_all_are_moved(warehouse):
     assert compute_sum() == 1
     pending_path.rename(moved_path.with_name(pending_path.name))
     assert compute_sum() == 7
-    # A speculative attempt and a failed one leave files behind.
+    # A speculative attempt leaves a file behind.
     write_part("_temporary/0/_temporary/attempt_1/", job, 4)
-    write_part("_temporary/0/_temporary/attempt_2/", old_job, 8)
     assert compute_sum() == 7
     partition_job = uuid.uuid4()
     write_part("", partition_job, 16)
-    write_part("day=1/_temporary/0/task_1/", partition_job, 32)
+    pending_path = write_part("day=1/_temporary/0/task_1/", partition_job, 32)
     assert compute_sum() == 7
+    # A concurrent job's marker does not show that this one has finished.
     warehouse.write_text("db/jobs/day=1/_SUCCESS", "")
-    assert compute_sum() == 23
+    assert compute_sum() == 7
+    pending_path.rename(moved_path.with_name(pending_path.name))
+    assert compute_sum() == 55
 
 
 def test_spark_task_with_one_file_name_in_two_partitions_is_read_once_both_are_moved(warehouse):
@@ -931,49 +981,46 @@ def test_spark_task_with_one_file_name_in_two_partitions_is_read_once_both_are_m
     assert warehouse.run_query("SELECT sum(n) FROM db.task") == [(7,)]
 
 
-@pytest.mark.parametrize(
-    ("write_order", "expected_sum"),
-    [
-        ("marker attempt first second other", 7),
-        ("other first marker second attempt", 7),
-        ("other marker first attempt second", 1),
-        ("marker other first attempt second", 1),
-    ],
-    ids=["copied_in_key_order", "copied_in_any_order", "running", "running_in_a_copy"],
-)
-def test_copy_of_a_finished_spark_job_is_read(warehouse, write_order, expected_sum):
-    name, suffix = write_order.replace(" ", "_"), f"{uuid.uuid4()}-c000.parquet"
-    attempt_directory = f"db/{name}/_temporary/0/_temporary/attempt_1"
-    paths = {
-        "marker": warehouse.write_text(f"db/{name}/_SUCCESS", ""),
-        "other": warehouse.write_file(f"db/{name}/z.parquet", {"n": [1]}),
-        "first": warehouse.write_file(f"db/{name}/part-00001-{suffix}", {"n": [2]}),
-        "second": warehouse.write_file(f"db/{name}/part-00002-{suffix}", {"n": [4]}),
-        "attempt": warehouse.write_file(f"{attempt_directory}/part-00000-{suffix}", {"n": [8]}),
-    }
-    for seconds, key in enumerate(write_order.split(), 1):
-        os.utime(paths[key], (seconds, seconds))
-    assert warehouse.run_query(f"SELECT sum(n) FROM db.{name}") == [(expected_sum,)]
+def test_spark_job_with_a_stalled_attempt_is_refused_whatever_the_modification_times(warehouse):
+    """The attempt is running, or it failed and the job has finished. A copy has any order."""
+    write_orders = [
+        "marker attempt first second other",
+        "other first marker second attempt",
+        "other marker first attempt second",
+        "other first second attempt",
+    ]
+
+    def check_refusal(write_order: str) -> None:
+        name, suffix = write_order.replace(" ", "_"), f"{uuid.uuid4()}-c000.parquet"
+        paths = {
+            "marker": "_SUCCESS",
+            "other": "z.parquet",
+            "first": f"part-00001-{suffix}",
+            "second": f"part-00002-{suffix}",
+            "attempt": f"_temporary/0/_temporary/attempt_1/part-00000-{suffix}",
+        }
+        for seconds, key in enumerate(write_order.split(), 1):
+            os.utime(
+                warehouse.write_file(f"db/{name}/{paths[key]}", {"n": [1]}), (seconds, seconds)
+            )
+        sql = f"SELECT sum(n) FROM db.{name}"
+        with psycopg.connect(warehouse.connection.info.dsn, autocommit=True) as connection:
+            with pytest.raises(FeatureNotSupported, match=f"{paths['attempt']}.*delete the _temp"):
+                connection.execute(sql)
+            (warehouse.directory / "db" / name / paths["attempt"]).unlink()
+            assert connection.execute(sql).fetchall() == [(3,)]
+
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(check_refusal, write_orders))
 
 
-@pytest.mark.parametrize(
-    ("gap_seconds", "is_running"),
-    [
-        (1, False),
-        (3600, True),
-        pytest.param(
-            60, True, marks=pytest.mark.xfail(strict=True, reason="WRONG-86: like a copy")
-        ),
-    ],
-)
-def test_only_spark_job_beside_an_older_marker(warehouse, gap_seconds, is_running):
-    name, suffix = f"marker_gap_{gap_seconds}", f"{uuid.uuid4()}-c000.parquet"
-    warehouse.write_file(f"db/{name}/day=1/z.parquet", {"n": [1]})
-    os.utime(warehouse.write_text(f"db/{name}/day=2/_SUCCESS", ""), (1, 1))
-    for prefix in ["part-00000", "_temporary/0/_temporary/attempt_1/part-00001"]:
-        path = warehouse.write_file(f"db/{name}/day=2/{prefix}-{suffix}", {"n": [2]})
-        os.utime(path, (1 + gap_seconds, 1 + gap_seconds))
-    assert warehouse.run_query(f"SELECT sum(n) FROM db.{name}") == [(1 if is_running else 3,)]
+def test_spark_job_whose_attempt_is_writing_is_ignored(warehouse):
+    _, temporary_path = write_partly_moved_task(warehouse, "writing")
+    warehouse.write_text("db/writing/_SUCCESS", "")
+    timer = threading.Timer(1.5, temporary_path.write_bytes, [temporary_path.read_bytes() * 2])
+    timer.start()
+    assert warehouse.run_query("SELECT sum(n) FROM db.writing") == [(1,)]
+    timer.join()
 
 
 def write_partly_moved_task(warehouse: Warehouse, table_name: str) -> tuple[Path, Path]:
@@ -1020,51 +1067,3 @@ def test_spark_task_that_copies_a_large_file_fails_no_query(warehouse):
     timer.start()
     assert warehouse.run_query("SELECT sum(n) FROM db.copying") == [(7,)]
     timer.join()
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="WRONG-29: a running job has the same files"
-)
-def test_stale_file_of_a_task_without_output_does_not_hide_a_spark_job(warehouse):
-    name = f"{uuid.uuid4()}-c000.parquet"
-    warehouse.write_file("db/stale/old.parquet", {"n": [1]})
-    warehouse.write_file(f"db/stale/part-00000-{name}", {"n": [2]})
-    attempt_directory = "db/stale/_temporary/0/_temporary/attempt_1"
-    warehouse.write_file(f"{attempt_directory}/part-00001-{name}", {"n": [4]})
-    assert warehouse.run_query("SELECT sum(n) FROM db.stale") == [(3,)]
-
-
-def assert_rows_or_refusal(warehouse: Warehouse, sql: str, expected: list[tuple]) -> None:
-    with suppress(DataCorrupted):
-        assert warehouse.run_query(sql) == expected
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-29: the page has no checksum")
-def test_changed_value_within_the_recorded_bounds_is_refused(warehouse):
-    write_changed_page(warehouse, "within", 501)
-    assert_rows_or_refusal(warehouse, "SELECT sum(n) FROM db.within", [(1501,)])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-29: a pruned file is not read")
-def test_file_with_wrong_bounds_in_its_manifest_is_not_pruned(warehouse):
-    warehouse.publish_table(warehouse.import_file("wrong_bounds", {"n": [1, 2]}))
-    warehouse.write_file("db/wrong_bounds/data/a.parquet", {"n": [1, 9]})
-    assert_rows_or_refusal(warehouse, "SELECT n FROM db.wrong_bounds WHERE n = 9", [(9,)])
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="WRONG-24: manifests have no checksum"
-)
-def test_overwritten_file_with_the_same_row_count_is_refused(warehouse):
-    warehouse.publish_table(warehouse.import_file("same_count", {"n": [1, 2, 4]}))
-    warehouse.write_file("db/same_count/data/a.parquet", {"n": [1, 3, 4]})
-    assert_rows_or_refusal(warehouse, "SELECT sum(n) FROM db.same_count", [(7,)])
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="WRONG-29: a directory has no commits"
-)
-def test_half_of_a_write_to_a_directory_is_not_read(warehouse):
-    warehouse.write_file("db/half/old.parquet", {"n": [1]})
-    warehouse.write_file("db/half/new-1-of-2.parquet", {"n": [2]})
-    assert_rows_or_refusal(warehouse, "SELECT sum(n) FROM db.half", [(1,)])

@@ -20,7 +20,7 @@ use crate::create_unsupported_error;
 /// A directory with more data files is refused.
 const MAX_FILE_COUNT: usize = 1_000_000;
 
-/// A lookup waits this long for a Spark task that has moved some of its files to move another,
+/// A lookup waits this long for a Spark job that has moved some of its files to make progress,
 /// plus the time to copy the largest one: an object store moves a file by copying it.
 const TASK_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_COPY_BYTES_PER_SECOND: u64 = 5 << 20;
@@ -41,8 +41,9 @@ pub(super) async fn list_directory(storage: &Storage, url: &str) -> Result<Listi
         let copy_time = Duration::from_secs(size / MIN_COPY_BYTES_PER_SECOND);
         if waited_time > TASK_COMMIT_TIMEOUT + copy_time {
             let feature = format!(
-                "a Spark job without _SUCCESS that has not moved its file {path}; if the job has \
-                 finished, delete the _temporary directory"
+                "a Spark job that has moved some files but not {path}, so it is either running or \
+                 has finished after a failed attempt; once it has finished, delete the _temporary \
+                 directory"
             );
             return Err(create_unsupported_error(url, feature));
         }
@@ -55,14 +56,14 @@ pub(super) async fn list_directory(storage: &Storage, url: &str) -> Result<Listi
     Ok(listing)
 }
 
-/// Returns the `previous_files` of the jobs that still have all of them in `latest_files`.
+/// Returns the `previous_files` of the jobs that have the same files, of the same sizes, in `latest_files`.
 fn select_stalled_files(
     previous_files: &[(String, u64)],
     latest_files: &[(String, u64)],
 ) -> Vec<(String, u64)> {
-    let latest_paths = FxHashSet::from_iter(latest_files.iter().map(|(path, _)| path));
-    let moved_files = previous_files.iter().filter(|(path, _)| !latest_paths.contains(path));
-    let running_jobs = FxHashSet::from_iter(moved_files.map(|(path, _)| find_job_uuid(path)));
+    let [previous, latest] = [previous_files, latest_files].map(FxHashSet::from_iter);
+    let changed_files = previous.symmetric_difference(&latest);
+    let running_jobs = FxHashSet::from_iter(changed_files.map(|(path, _)| find_job_uuid(path)));
     let is_stalled = |(path, _): &&(String, u64)| !running_jobs.contains(&find_job_uuid(path));
     previous_files.iter().filter(is_stalled).cloned().collect()
 }

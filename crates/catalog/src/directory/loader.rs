@@ -57,9 +57,9 @@ impl DirectoryLoader {
         })
     }
 
-    /// Returns whether the latest lookup of `url` found a directory of Parquet files.
-    pub(crate) fn is_known(&self, url: &str) -> bool {
-        self.previous.contains_key(url)
+    /// Returns what the latest lookup of `url` found. It may be stale.
+    pub(crate) fn get_previous_directory(&self, url: &str) -> Option<Arc<Directory>> {
+        self.previous.get(url)
     }
 
     /// Returns whether `url` looks like a directory of Parquet files.

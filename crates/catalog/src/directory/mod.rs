@@ -4,32 +4,34 @@
 //! each listed file or fails.
 
 mod commit_markers;
+mod conflicts;
 mod listing;
 mod loader;
+mod partition_values;
 mod partitions;
 mod pending_jobs;
 mod schema;
 mod table_formats;
-mod unit_conflicts;
 
+use std::hash::Hash;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::Statistics;
 use datafusion::logical_expr::LogicalPlan;
 use object_store::ObjectMeta;
 use rustc_hash::FxHashMap;
 use shoal_core::Result;
-use shoal_scan::{Constant, FileSummary, Split, get_field_id};
+use shoal_scan::{Constant, FileSummary, MappedField, Split, get_field_id};
 use shoal_storage::get_e_tag;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
+use self::conflicts::{FieldConflict, find_unit_conflicts};
 pub(crate) use self::loader::DirectoryLoader;
 use self::partitions::{PartitionColumn, parse_partitions};
-use self::schema::merge_schemas;
+use self::schema::{MergedField, merge_schemas, select_aliased_fields};
 pub(crate) use self::table_formats::detect_enclosing_format;
-use self::unit_conflicts::{UnitConflict, find_unit_conflicts};
 use crate::file_groups::{assign_groups, weigh_file};
 use crate::iceberg::{PartitionField, Transform};
 use crate::memory::MemorySize;
@@ -84,12 +86,16 @@ pub(crate) struct Directory {
     /// The files' columns, then the partition columns. Only the latter have field IDs, so only the
     /// former are looked up in files, by name.
     pub schema: SchemaRef,
+    /// Identifies the versions of all files.
+    pub digest: u128,
     files: Vec<DataFile>,
     partitions: Vec<PartitionColumn>,
     /// The partition values of each of `files`.
     bounds: BoundsIndex,
     bucket_dimensions: Vec<Dimension>,
-    unit_conflicts: Vec<UnitConflict>,
+    /// The fields whose letter case differs between files.
+    name_mapping: Vec<MappedField>,
+    conflicts: Vec<FieldConflict>,
 }
 
 impl Directory {
@@ -102,9 +108,17 @@ impl Directory {
         };
         let mut files: Vec<_> = files.into_iter().map(create_file).collect();
         files.chunk_by_mut(is_same_run).for_each(group_files);
-        let partitions = parse_partitions(url, &files)?;
-        let is_stored = |field: &Field| partitions.iter().all(|it| it.field.name() != field.name());
-        let mut fields = merge_schemas(&files, is_stored)?;
+        let stored_columns = merge_schemas(&files)?;
+        let partitions = parse_partitions(url, &files, &stored_columns)?;
+        let (mut fields, mut name_mapping, mut conflicts) = (Vec::new(), Vec::new(), Vec::new());
+        for MergedField { field, mapping, conflict } in stored_columns {
+            if partitions.iter().all(|column| !mapping.names.contains(column.field.name())) {
+                conflicts
+                    .extend(conflict.map(|it| FieldConflict::for_column(field.name().clone(), it)));
+                fields.push(field);
+                name_mapping.push(mapping);
+            }
+        }
         fields.extend(partitions.iter().map(|column| column.field.clone()));
 
         let mut bounds = BoundsIndexBuilder::new(files.len());
@@ -125,14 +139,18 @@ impl Directory {
             }
         }
         let schema = Arc::new(Schema::new(fields));
-        let unit_conflicts = find_unit_conflicts(&files, &schema);
+        conflicts.extend(find_unit_conflicts(&files, &schema));
+        let mut hasher = Xxh3Default::new();
+        files.iter().for_each(|file| file.listed.hash(&mut hasher));
         Ok(Self {
             schema,
+            digest: hasher.digest128(),
             files,
             partitions,
             bounds: bounds.build(),
             bucket_dimensions,
-            unit_conflicts,
+            name_mapping: select_aliased_fields(name_mapping),
+            conflicts,
         })
     }
 
@@ -143,13 +161,15 @@ impl Directory {
         statistics.build()
     }
 
-    /// Fails if `plan`, which scans `columns`, may use durations that have different units.
-    pub(crate) fn check_units(&self, columns: &Schema, plan: &LogicalPlan) -> Result<()> {
-        self.unit_conflicts.iter().try_for_each(|conflict| conflict.check_plan(columns, plan))
+    /// Fails if `plan`, which scans `columns`, may use a field whose files cannot be merged.
+    pub(crate) fn check_conflicts(&self, columns: &Schema, plan: &LogicalPlan) -> Result<()> {
+        self.conflicts.iter().try_for_each(|conflict| conflict.check_plan(columns, plan))
     }
 
     /// Adds the files whose partitions may match the filters of `plan`, in order of their paths.
     pub(crate) fn plan_scan(&self, plan: &mut ScanPlan) -> Result<()> {
+        self.conflicts.iter().try_for_each(|conflict| conflict.check_columns(&plan.spec.schema))?;
+        plan.spec.name_mapping = self.name_mapping.clone();
         let predicate = compile_filters(plan.filters, &self.schema, &self.bucket_dimensions);
         let ids: Vec<_> =
             plan.spec.schema.fields().iter().filter_map(|it| get_field_id(it)).collect();

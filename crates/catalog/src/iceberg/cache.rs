@@ -6,6 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_scan::DamagedFiles;
 use shoal_storage::{Storage, is_valid_url};
 use tokio::runtime::Handle;
 
@@ -30,6 +31,7 @@ const MAX_FAILURE_COUNT: usize = 64;
 pub(crate) struct ManifestCache {
     pub storage: Storage,
     pub budget: DecodeBudget,
+    pub damaged_files: Arc<DamagedFiles>,
     /// The limit of the cache. The tables' metadata may take as much again.
     pub memory_bytes: u64,
     /// The keys are the table's ID, the list's URL and the snapshot ID. All passed their check.
@@ -52,6 +54,7 @@ impl ManifestCache {
         Ok(Self {
             storage,
             budget: DecodeBudget::new(runtime, memory_bytes),
+            damaged_files: Arc::default(),
             memory_bytes,
             lists,
             manifests,

@@ -8,6 +8,7 @@ use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use shoal_scan::DeleteFile;
 
 use super::avro::{DecodeError, DecodeResult, Records, get_element_range, get_value};
+use super::column_metrics::read_trusted_row_counts;
 use super::manifest::Scope;
 
 const POSITION_CONTENT: i32 = 1;
@@ -61,13 +62,14 @@ pub(super) fn read_delete_entries(
         let start = u64::try_from(get_value(&offsets, row)?).ok()?;
         Some(start..start + u64::try_from(get_value(&lengths, row)?).ok()?)
     };
-    let read_entry = |(&row, &scope): (&usize, &Scope)| {
+    let read_entry = |((&row, &scope), row_count): ((&usize, &Scope), _)| {
         let url = urls.value(row);
         let reject = |cause: &str| DecodeError::Corrupt(format!("delete file {url} {cause}"));
         let file = DeleteFile {
             url: url.into(),
             file_size: sizes.value(row).max(0) as u64,
             generation: scope.generation,
+            row_count,
         };
         let mut entry = DeleteEntry {
             file,
@@ -87,6 +89,8 @@ pub(super) fn read_delete_entries(
                 entry.data_file_url = referenced_url.or_else(|| find_url_in_bounds(records, row));
             }
             (Some(EQUALITY_CONTENT), "PARQUET") => {
+                // Valid tables from Impala record wrong counts for these.
+                entry.file.row_count = None;
                 entry.key_ids =
                     read_key_ids(records, row).ok_or_else(|| reject("has no `equality_ids`"))?;
             }
@@ -97,7 +101,7 @@ pub(super) fn read_delete_entries(
         }
         Ok(entry)
     };
-    rows.iter().zip(scopes).map(read_entry).collect()
+    rows.iter().zip(scopes).zip(read_trusted_row_counts(records, rows)?).map(read_entry).collect()
 }
 
 fn read_key_ids(records: &Records, row: usize) -> Option<Vec<i32>> {

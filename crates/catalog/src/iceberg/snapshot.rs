@@ -127,6 +127,7 @@ impl PinnedSnapshot {
             })?;
         }
         plan.spec.delete_groups = deletes.used_groups;
+        self.cache.damaged_files.apply_epochs(&mut plan.spec, &mut plan.splits);
         Ok(())
     }
 

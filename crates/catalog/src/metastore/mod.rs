@@ -24,6 +24,7 @@ use crate::contains_uuid;
 use crate::decode_budget::DecodeBudget;
 use crate::iceberg::{ManifestCache, TableMetadata, parse_view};
 use crate::memory::TableCache;
+use crate::peer_lookups::{LookupAnswer, LookupKind, PeerLookups};
 use crate::shared_lookup::SharedLookup;
 
 /// Limits the lookups of a table whose metadata file is outside the directories of its credentials.
@@ -93,6 +94,7 @@ pub(crate) struct MetastoreBackend {
     metastore: Arc<dyn Metastore>,
     storage: Storage,
     budget: DecodeBudget,
+    peers: Arc<PeerLookups>,
     observations: TableCache<(String, String), SharedLookup<Option<Version>>>,
 }
 
@@ -101,9 +103,10 @@ impl MetastoreBackend {
         metastore: Arc<dyn Metastore>,
         storage: Storage,
         manifests: &ManifestCache,
+        peers: Arc<PeerLookups>,
     ) -> Result<Self> {
         let observations = TableCache::new(manifests.memory_bytes)?;
-        Ok(Self { metastore, storage, budget: manifests.budget.clone(), observations })
+        Ok(Self { metastore, storage, budget: manifests.budget.clone(), peers, observations })
     }
 
     /// Fails for a mistake in the configuration. An outage must not keep nodes from starting.
@@ -115,6 +118,17 @@ impl MetastoreBackend {
             }
             result => result,
         }
+    }
+
+    /// Like [`Self::pin_version`], but a peer may confirm the version that this node has.
+    async fn confirm_version(&self, namespace: &str, name: &str) -> Result<Option<Version>> {
+        let key = (namespace.to_owned(), name.to_owned());
+        let slot = self.observations.get_or_create(&key, SharedLookup::default);
+        let accept = |answer: LookupAnswer| {
+            answer.confirm_state(slot.get_previous_value().flatten(), |it| it.digest)
+        };
+        let own_lookup = self.pin_version(namespace, name);
+        self.peers.share_lookup((LookupKind::Digest, namespace, name), accept, own_lookup).await
     }
 
     async fn pin_version(&self, namespace: &str, name: &str) -> Result<Option<Version>> {
@@ -208,7 +222,7 @@ impl MetastoreBackend {
 impl Backend for MetastoreBackend {
     async fn pin_table(&self, namespace: &str, name: &str) -> Result<Option<TableState>> {
         let table_name = format!("{namespace}.{name}");
-        let mut version = self.pin_version(namespace, name).await?;
+        let mut version = self.confirm_version(namespace, name).await?;
         // A catalog vends by name, which another table may have taken since the lookup.
         for _ in 0..MAX_AUTHORIZATION_COUNT {
             let Some(Version { state: TableState::Iceberg(metadata), digest, .. }) =
@@ -225,6 +239,15 @@ impl Backend for MetastoreBackend {
             }
         }
         Ok(version.map(|version| version.state))
+    }
+
+    async fn answer_peer(
+        &self,
+        _: LookupKind,
+        namespace: &str,
+        name: &str,
+    ) -> Result<LookupAnswer> {
+        Ok(LookupAnswer::Digest(self.pin_version(namespace, name).await?.map(|it| it.digest)))
     }
 
     async fn list_namespaces(&self) -> Result<Vec<String>> {

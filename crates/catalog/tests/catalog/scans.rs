@@ -18,7 +18,9 @@ use shoal_core::{ErrorKind, TableVersion};
 use shoal_storage::Storage;
 use tokio::runtime::Handle;
 
-use crate::warehouse::{Warehouse, create_session, plan_files, plan_splits, run_query};
+use crate::warehouse::{
+    Warehouse, assert_error, create_session, plan_files, plan_splits, run_query,
+};
 use crate::writer::{Entry, NewManifest, Summary, TableWriter, create_schema};
 
 const COLUMNS: [(i32, &str, &str); 2] = [(1, "id", "int"), (2, "city", "string")];
@@ -115,10 +117,15 @@ async fn statistics_are_estimates_and_answer_no_query() {
     let mut writer = TableWriter::new(&warehouse, "t", &COLUMNS);
     let entry = write_rows(&writer, "a.parquet", &[1, 2], "Oslo");
     let upper_bounds = vec![(1, Avro::Bytes(9_i32.to_le_bytes().into()))];
-    writer.append_files(vec![Entry { row_count: 50, upper_bounds, ..entry }]);
+    writer.append_files(vec![Entry { upper_bounds, ..entry }]);
     let statistics = warehouse.load_table("t").await.unwrap().statistics().unwrap();
-    assert_eq!(statistics.num_rows, Precision::Inexact(50));
+    assert_eq!(statistics.num_rows, Precision::Inexact(2));
     assert_eq!(warehouse.run_query("t", "SELECT count(*), max(id) FROM t").await.unwrap(), ["2|2"]);
+
+    let entry = write_rows(&writer, "b.parquet", &[3], "Oslo");
+    writer.append_files(vec![Entry { row_count: 50, ..entry }]);
+    let outcome = warehouse.run_query("t", "SELECT count(*) FROM t").await;
+    assert_error(outcome, ErrorKind::Corrupt, "its manifest records 50");
 }
 
 #[tokio::test]

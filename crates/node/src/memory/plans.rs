@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::future::{pending, poll_fn};
 use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::task::Poll;
 use std::time::Duration;
@@ -45,6 +46,8 @@ pub(crate) struct PlanMemory {
     shared_permits: [Semaphore; 2],
     /// For each workload class, one permit, whose planning only the memory guard limits.
     exclusive_permits: [Semaphore; 2],
+    /// The number of times that an analyst has waited for the exclusive permit and got it.
+    analyst_turn_count: AtomicU64,
     graphs: Mutex<AdmittedGraphs>,
     /// One permit, because decoding a graph takes several times its size.
     decoding_permits: Semaphore,
@@ -60,6 +63,7 @@ impl PlanMemory {
             plannings: Default::default(),
             shared_permits: [planning_count; 2].map(Semaphore::new),
             exclusive_permits: [1; 2].map(Semaphore::new),
+            analyst_turn_count: AtomicU64::new(0),
             graphs: Mutex::default(),
             decoding_permits: Semaphore::new(1),
             deferred_sizes: Cache::new(DEFERRED_SIZE_COUNT),
@@ -99,8 +103,26 @@ impl PlanMemory {
         }
         drop(planning);
         drop(account);
-        let _permit = wait_for_permit(exclusive_permits).await?;
+        let _permit = match class {
+            WorkloadClass::Dashboard => wait_for_permit(exclusive_permits).await?,
+            WorkloadClass::Analyst => self.wait_for_analyst_turn().await?,
+        };
         Box::pin(plan(Arc::default())).await
+    }
+
+    /// Waits for the exclusive permit. It times out only if the queue stops advancing.
+    async fn wait_for_analyst_turn(&self) -> Result<SemaphorePermit<'_>> {
+        let mut acquire = pin!(self.exclusive_permits[WorkloadClass::Analyst as usize].acquire());
+        loop {
+            let turn_count = self.analyst_turn_count.load(Relaxed);
+            if let Ok(permit) = timeout(QUEUE_TIMEOUT, &mut acquire).await {
+                self.analyst_turn_count.fetch_add(1, Relaxed);
+                return permit.map_err(|_| create_queue_error());
+            }
+            if self.analyst_turn_count.load(Relaxed) == turn_count {
+                return Err(create_queue_error());
+            }
+        }
     }
 
     /// Completes when all plannings together exceed their share, and `account` is among the larger ones.
@@ -241,13 +263,19 @@ fn estimate_graph_bytes(graph: &QueryGraph) -> u64 {
 }
 
 async fn wait_for_permit(permits: &Semaphore) -> Result<SemaphorePermit<'_>> {
-    timeout(QUEUE_TIMEOUT, permits.acquire()).await.ok().and_then(Result::ok).ok_or_else(|| {
-        let message = format!(
-            "the node is busy: for {QUEUE_TIMEOUT:?}, its --memory-limit had no room to plan this \
-             query beside the others"
-        );
-        Error::new(ErrorKind::Busy, message)
-    })
+    timeout(QUEUE_TIMEOUT, permits.acquire())
+        .await
+        .ok()
+        .and_then(Result::ok)
+        .ok_or_else(create_queue_error)
+}
+
+fn create_queue_error() -> Error {
+    let message = format!(
+        "the node is busy: for {QUEUE_TIMEOUT:?}, its --memory-limit had no room to plan this \
+         query beside the others"
+    );
+    Error::new(ErrorKind::Busy, message)
 }
 
 /// Holds `permit` until the planning of `account` stalls, so that one slow table blocks no other.
@@ -333,9 +361,8 @@ mod tests {
         assert_eq!(*small_start_count.lock(), 2);
     }
 
-    #[tokio::test]
-    #[should_panic(expected = "no room to plan this query")]
-    async fn known_bug_large_plannings_that_take_turns_all_finish() {
+    #[tokio::test(start_paused = true)]
+    async fn large_plannings_that_take_turns_all_finish() {
         let memory = PlanMemory::new(PLANNING_DIVISOR * (64 << 20));
         let plan = |planning: Arc<PlanningAccount>| async move {
             set_planning_size(&planning, 16);
@@ -344,6 +371,13 @@ mod tests {
         };
         let plannings = (0..10).map(|_| memory.limit_planning(WorkloadClass::Analyst, plan));
         try_join_all(plannings).await.unwrap();
+
+        let stall = |planning: Arc<PlanningAccount>| async move {
+            set_planning_size(&planning, 16);
+            pending::<Result<()>>().await
+        };
+        let plannings = (0..10).map(|_| memory.limit_planning(WorkloadClass::Analyst, stall));
+        assert_eq!(try_join_all(plannings).await.unwrap_err().kind, ErrorKind::Busy);
     }
 
     #[test]

@@ -9,11 +9,13 @@ use bytes::Bytes;
 use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
+use shoal_catalog::Catalog;
 use shoal_cluster::{Cluster, ForeignNode, RequestHandler};
 use shoal_core::{Error, ErrorKind, NodeId, QueryId, QueryState, Result};
 use shoal_executor::{Executor, ResultIndex};
 use shoal_monitor::Monitor;
 use shoal_pgcatalog::Peers;
+use shoal_scan::ScanContext;
 use shoal_server::QueryService;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -21,6 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::control::report_shutdown;
 use crate::membership::other_versions::OtherVersions;
+use crate::peers::damaged_files::receive_epochs;
 use crate::submission::service::NodeService;
 
 /// How long a paused or unreachable member may delay a broadcast.
@@ -36,6 +39,8 @@ pub(crate) enum RequestKind {
     Backends,
     ResultIndex,
     Catalog,
+    TableLookup,
+    DamagedFiles,
 }
 
 pub(crate) async fn send_request(
@@ -103,6 +108,8 @@ impl Peers for BackendPeers {
 pub(crate) struct RequestRouter {
     pub(crate) executor: Weak<Executor>,
     pub(crate) result_index: Weak<ResultIndex>,
+    pub(crate) catalog: Weak<Catalog>,
+    pub(crate) scan: Weak<ScanContext>,
     pub(crate) monitor: Weak<Monitor>,
     pub(crate) service: Weak<NodeService>,
     /// Encoding a response must not occupy the transfer threads, on which requests arrive.
@@ -122,6 +129,8 @@ impl RequestRouter {
             RequestKind::Catalog => {
                 upgrade_target(&self.service)?.serve_catalog_request(&body).await
             }
+            RequestKind::TableLookup => upgrade_target(&self.catalog)?.serve_lookup(&body).await,
+            RequestKind::DamagedFiles => receive_epochs(&*upgrade_target(&self.scan)?, &body),
             RequestKind::Backends => upgrade_target(&self.service)?.backends.serve_request(&body),
         }
     }

@@ -1,5 +1,7 @@
 //! The tables that `pg_catalog`, `information_schema` and Flight SQL's listings show.
 
+use std::sync::Arc;
+
 use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
@@ -19,7 +21,7 @@ const NAMESPACE_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Every table that a query can name.
 pub(crate) struct Tables {
-    pub(crate) catalog: Catalog,
+    pub(crate) catalog: Arc<Catalog>,
     pub(crate) virtual_tables: VirtualTables,
     pub(crate) view_bindings: ViewBindings,
     pub(crate) router: CatalogRouter,

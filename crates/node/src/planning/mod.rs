@@ -48,7 +48,7 @@ pub(crate) struct QueryPlanner {
 
 impl QueryPlanner {
     pub(crate) fn new(
-        catalog: Catalog,
+        catalog: Arc<Catalog>,
         virtual_tables: VirtualTables,
         backends: Arc<Backends>,
         limiter: Arc<dyn QueryLimiter>,

@@ -38,6 +38,7 @@ pub(super) struct DataRows<'a> {
 
 impl DecodedDeletes {
     /// Returns an initialised cell. `cache_key` is a hash of all that its value depends on.
+    /// `prefix` has the first files of `deletes`.
     ///
     /// The future is boxed because it runs a loader, and a loader calls this function.
     pub(super) fn load_shared<'a>(
@@ -45,12 +46,13 @@ impl DecodedDeletes {
         spec: &'a ScanSpec,
         deletes: Deletes,
         cache_key: u128,
+        prefix: Option<Arc<Self>>,
     ) -> BoxFuture<'a, Result<Arc<SharedDeletes>>> {
         let load = async move {
             if let Some(decoded) = context.cache.get_deletes(cache_key) {
                 return Result::<_>::Ok(decoded);
             }
-            let decoded = Arc::new(Self::load(context, spec, &deletes).await?);
+            let decoded = Arc::new(Self::load(context, spec, &deletes, prefix.as_deref()).await?);
             context.cache.insert_deletes(cache_key, decoded.clone());
             Ok(decoded)
         };
@@ -62,7 +64,12 @@ impl DecodedDeletes {
         initialize.boxed()
     }
 
-    async fn load(context: &Arc<ScanContext>, spec: &ScanSpec, deletes: &Deletes) -> Result<Self> {
+    async fn load(
+        context: &Arc<ScanContext>,
+        spec: &ScanSpec,
+        deletes: &Deletes,
+        prefix: Option<&Self>,
+    ) -> Result<Self> {
         let (key_ids, files) = match deletes {
             Deletes::Vector { file, range } => {
                 return load_vector(context, &spec.table_name, &file.url, range.clone())
@@ -75,9 +82,15 @@ impl DecodedDeletes {
                 (&group.key_ids[..], &group.files[first_file_index..])
             }
         };
+        let prefix = match prefix {
+            Some(Self::Equality(prefix)) => Some(prefix),
+            _ => None,
+        };
         match key_ids {
             [] => PositionDeletes::load(context, spec, files).await.map(Self::Positions),
-            _ => EqualityDeletes::load(context, spec, key_ids, files).await.map(Self::Equality),
+            _ => EqualityDeletes::load(context, spec, key_ids, files, prefix)
+                .await
+                .map(Self::Equality),
         }
     }
 

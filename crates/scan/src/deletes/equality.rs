@@ -21,6 +21,15 @@ const MIN_YIELD_KEY_COUNT: usize = 256;
 /// The keys of equality delete files, each with the index of the last file that has it.
 pub(crate) struct EqualityDeletes {
     key_ids: Vec<i32>,
+    /// In order of their files. Each has over twice the keys of the next, so there are few, and a
+    /// key is copied a logarithmic number of times as commits extend the group.
+    runs: Vec<Arc<KeyRun>>,
+}
+
+/// The keys of consecutive files.
+struct KeyRun {
+    /// The index that follows that of the last file.
+    end_file_index: usize,
     integers: KeyTable<2>,
     /// The entry of the integer NULL.
     null_file_index: Option<usize>,
@@ -34,11 +43,13 @@ enum Keys {
 }
 
 impl EqualityDeletes {
+    /// `prefix` has the first of `files`, which are not decoded again.
     pub(super) async fn load(
         context: &Arc<ScanContext>,
         table: &ScanSpec,
         key_ids: &[i32],
         files: &[DeleteFile],
+        prefix: Option<&Self>,
     ) -> Result<Self> {
         let fields = select_key_fields(table.key_columns.fields(), key_ids);
         // Numbering the fields of a file without IDs would be wrong if it has only the keys.
@@ -51,25 +62,37 @@ impl EqualityDeletes {
             name_mapping_conflict: table.name_mapping_conflict.clone(),
             ..ScanSpec::new(&table.table_name, Arc::new(Schema::new(fields)))
         };
-        let mut deletes = Self {
-            key_ids: key_ids.to_vec(),
+        let mut runs = prefix.map_or_else(Vec::new, |prefix| prefix.runs.clone());
+        let start_index = runs.last().map_or(0, |run| run.end_file_index);
+        let mut run = KeyRun {
+            end_file_index: files.len(),
             integers: KeyTable::new(),
             null_file_index: None,
             rows: KeyTable::new(),
         };
-        let _reservation =
-            read_delete_files(context, spec, files, |index, batch| deletes.add_batch(index, batch))
-                .await?;
-        for key_count in deletes.integers.index_keys().chain(deletes.rows.index_keys()) {
+        let mut reservation =
+            read_delete_files(context, spec, &files[start_index..], |index, batch| {
+                run.add_batch(key_ids, start_index + index, batch)
+            })
+            .await?;
+        while let Some(earlier) =
+            runs.pop_if(|earlier| earlier.count_keys() <= 2 * run.count_keys())
+        {
+            let memory_bytes = run.get_memory_bytes() + earlier.get_memory_bytes();
+            reservation.grow_to("merging equality deletes", memory_bytes as u64)?;
+            run.insert_earlier_run(&earlier);
+        }
+        for key_count in run.integers.index_keys().chain(run.rows.index_keys()) {
             if key_count >= MIN_YIELD_KEY_COUNT {
                 yield_once().await;
             }
         }
-        Ok(deletes)
+        runs.push(Arc::new(run));
+        Ok(Self { key_ids: key_ids.to_vec(), runs })
     }
 
     pub(super) fn get_memory_bytes(&self) -> usize {
-        self.integers.get_memory_bytes() + self.rows.get_memory_bytes()
+        self.runs.iter().map(|run| run.get_memory_bytes()).sum()
     }
 
     /// Clears the bit of each row of `columns` that a file from `first_file_index` on deletes.
@@ -80,12 +103,27 @@ impl EqualityDeletes {
         columns: &[ArrayRef],
         is_live: &mut BooleanBufferBuilder,
     ) -> Result<(), ArrowError> {
+        let keys = encode_keys(&self.key_ids, fields, columns)?;
+        for run in self.runs.iter().filter(|run| run.end_file_index > first_file_index) {
+            run.clear_deleted_rows(first_file_index, &keys, is_live);
+        }
+        Ok(())
+    }
+}
+
+impl KeyRun {
+    fn clear_deleted_rows(
+        &self,
+        first_file_index: usize,
+        keys: &Keys,
+        is_live: &mut BooleanBufferBuilder,
+    ) {
         let clear_row = |(row, last_file_index): (usize, Option<usize>)| {
             if last_file_index >= Some(first_file_index) {
                 is_live.set_bit(row, false);
             }
         };
-        match self.encode_keys(fields, columns)? {
+        match keys {
             Keys::Integers(keys) => {
                 let find_integer = |key| self.integers.find_key(encode_integer(key));
                 let indices = keys.iter().map(|key| key.map_or(self.null_file_index, find_integer));
@@ -96,11 +134,15 @@ impl EqualityDeletes {
                 indices.enumerate().for_each(clear_row);
             }
         }
-        Ok(())
     }
 
-    fn add_batch(&mut self, file_index: usize, batch: &RecordBatch) -> Result<usize, ArrowError> {
-        match self.encode_keys(batch.schema_ref().fields(), batch.columns())? {
+    fn add_batch(
+        &mut self,
+        key_ids: &[i32],
+        file_index: usize,
+        batch: &RecordBatch,
+    ) -> Result<usize, ArrowError> {
+        match encode_keys(key_ids, batch.schema_ref().fields(), batch.columns())? {
             Keys::Integers(keys) => keys.iter().for_each(|key| match key {
                 Some(key) => self.integers.insert_key(encode_integer(key), file_index),
                 None => self.null_file_index = Some(file_index),
@@ -113,19 +155,33 @@ impl EqualityDeletes {
         Ok(self.get_memory_bytes())
     }
 
-    /// Data files and delete files are both converted to the table's types first, so equal keys
-    /// have equal encodings whatever promotions happened between the two.
-    fn encode_keys(&self, fields: &Fields, columns: &[ArrayRef]) -> Result<Keys, ArrowError> {
-        let keys = self.key_ids.iter().map(|&id| extract_key(fields, columns, id));
-        let keys = keys.collect::<Result<Vec<_>, _>>()?;
-        if let [key] = &keys[..]
-            && key.data_type().is_signed_integer()
-        {
-            return Ok(Keys::Integers(cast(key, &DataType::Int64)?.as_primitive().clone()));
-        }
-        let types = keys.iter().map(|key| SortField::new(key.data_type().clone()));
-        RowConverter::new(types.collect())?.convert_columns(&keys).map(Keys::Rows)
+    fn insert_earlier_run(&mut self, earlier: &Self) {
+        self.integers.insert_all(&earlier.integers);
+        self.rows.insert_all(&earlier.rows);
+        self.null_file_index = self.null_file_index.or(earlier.null_file_index);
     }
+
+    fn count_keys(&self) -> usize {
+        self.integers.count_entries() + self.rows.count_entries()
+    }
+
+    fn get_memory_bytes(&self) -> usize {
+        self.integers.get_memory_bytes() + self.rows.get_memory_bytes()
+    }
+}
+
+/// Data files and delete files are both converted to the table's types first, so equal keys
+/// have equal encodings whatever promotions happened between the two.
+fn encode_keys(key_ids: &[i32], fields: &Fields, columns: &[ArrayRef]) -> Result<Keys, ArrowError> {
+    let keys = key_ids.iter().map(|&id| extract_key(fields, columns, id));
+    let keys = keys.collect::<Result<Vec<_>, _>>()?;
+    if let [key] = &keys[..]
+        && key.data_type().is_signed_integer()
+    {
+        return Ok(Keys::Integers(cast(key, &DataType::Int64)?.as_primitive().clone()));
+    }
+    let types = keys.iter().map(|key| SortField::new(key.data_type().clone()));
+    RowConverter::new(types.collect())?.convert_columns(&keys).map(Keys::Rows)
 }
 
 /// Returns the values of the field `id`, which are NULL wherever an enclosing struct is.

@@ -63,6 +63,23 @@ impl GroupKeys {
         }
     }
 
+    /// Returns the longest cached prefix of a group of equality deletes.
+    fn find_cached_prefix(
+        &self,
+        context: &ScanContext,
+        spec: &ScanSpec,
+        group_index: usize,
+    ) -> Option<Arc<DecodedDeletes>> {
+        if spec.delete_groups[group_index].key_ids.is_empty() {
+            return None;
+        }
+        self.get_prefix_hashes(spec, group_index).iter().enumerate().rev().find_map(
+            |(end, &hash)| {
+                context.cache.get_deletes(compute_hash(DeletesId { hash, file_indices: 0..end }))
+            },
+        )
+    }
+
     /// Returns what must be applied after `applied` to reach `deletes`, or `None` if `applied` has
     /// a delete that they do not, as after a rollback.
     fn subtract_deletes(
@@ -70,6 +87,7 @@ impl GroupKeys {
         spec: &ScanSpec,
         deletes: &[Deletes],
         applied: &[DeletesId],
+        mut find_cached_prefix: impl FnMut(usize) -> Option<Arc<DecodedDeletes>>,
     ) -> Option<Vec<PendingDeletes>> {
         let (mut unmatched, mut pending) = (Vec::from_iter(applied), Vec::new());
         for deletes in deletes {
@@ -86,14 +104,20 @@ impl GroupKeys {
             if prefix == Some(&id) {
                 continue;
             }
-            // Data files of any age share the whole group, and after a commit they share its new files.
-            let (mut source, mut skipped_file_count) = (deletes.clone(), 0);
-            if let Deletes::Group { first_file_index, .. } = &mut source {
+            // Data files of any age share the whole group. If no part of it is cached, those that
+            // have a mask share its new files.
+            let (mut source, mut skipped_file_count, mut cached_prefix) =
+                (deletes.clone(), 0, None);
+            if let Deletes::Group { group_index, first_file_index } = &mut source {
+                cached_prefix = find_cached_prefix(*group_index);
+                let start_index =
+                    prefix.map_or(*first_file_index, |prefix| prefix.file_indices.end);
+                let is_whole = prefix.is_none() || cached_prefix.is_some();
                 (*first_file_index, skipped_file_count) =
-                    prefix.map_or((0, *first_file_index), |prefix| (prefix.file_indices.end, 0));
+                    if is_whole { (0, start_index) } else { (start_index, 0) };
             }
             let cache_key = compute_hash(self.identify_deletes(spec, &source));
-            pending.push(PendingDeletes { source, cache_key, skipped_file_count });
+            pending.push(PendingDeletes { source, cache_key, skipped_file_count, cached_prefix });
         }
         unmatched.is_empty().then_some(pending)
     }
@@ -104,6 +128,7 @@ struct PendingDeletes {
     source: Deletes,
     cache_key: u128,
     skipped_file_count: usize,
+    cached_prefix: Option<Arc<DecodedDeletes>>,
 }
 
 /// Whether each row of a segment is live. `None` if all are.
@@ -197,6 +222,11 @@ pub(crate) async fn add_row_filters(
 ) -> Result<()> {
     let SharedScan { spec, group_keys, .. } = scan;
     let (mut plans, mut loads) = (Vec::new(), FxHashMap::default());
+    let mut cached_prefixes = FxHashMap::default();
+    let mut find_cached_prefix = |group_index| {
+        let find_prefix = || group_keys.find_cached_prefix(context, spec, group_index);
+        cached_prefixes.entry(group_index).or_insert_with(find_prefix).clone()
+    };
     for row_group in row_groups {
         let split = &splits[row_group.split_index];
         if split.deletes.is_empty() {
@@ -204,12 +234,28 @@ pub(crate) async fn add_row_filters(
         }
         let extend_mask = |mask: Option<Arc<DeleteMask>>| {
             let applied = mask.as_ref().map_or(&[][..], |mask| &mask.applied);
-            Some((group_keys.subtract_deletes(spec, &split.deletes, applied)?, mask))
+            Some((
+                group_keys.subtract_deletes(
+                    spec,
+                    &split.deletes,
+                    applied,
+                    &mut find_cached_prefix,
+                )?,
+                mask,
+            ))
         };
         let mut masks = context.cache.get_masks(row_group.key).into_iter().map(Some).chain([None]);
         let (pending, mask) = masks.find_map(extend_mask).expect("any deletes extend no mask");
-        for &PendingDeletes { ref source, cache_key, .. } in &pending {
-            let load = || DecodedDeletes::load_shared(context, spec, source.clone(), cache_key);
+        for &PendingDeletes { ref source, cache_key, ref cached_prefix, .. } in &pending {
+            let load = || {
+                DecodedDeletes::load_shared(
+                    context,
+                    spec,
+                    source.clone(),
+                    cache_key,
+                    cached_prefix.clone(),
+                )
+            };
             loads.entry(cache_key).or_insert_with(load);
         }
         plans.push((row_group, split, pending, mask));

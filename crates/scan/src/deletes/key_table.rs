@@ -37,6 +37,18 @@ impl<const N: usize> KeyTable<N> {
         entries.push((key, file_index as u32));
     }
 
+    /// Inserts all entries of `other`.
+    pub(super) fn insert_all(&mut self, other: &Self) {
+        for (shard, other) in self.shards.iter_mut().zip(&other.shards) {
+            shard.entries.reserve_exact(other.entries.len());
+            shard.entries.extend_from_slice(&other.entries);
+        }
+    }
+
+    pub(super) fn count_entries(&self) -> usize {
+        self.shards.iter().map(|shard| shard.entries.len()).sum()
+    }
+
     /// Prepares the table for lookups. Each step of the iterator does a part, and returns its size.
     pub(super) fn index_keys(&mut self) -> impl Iterator<Item = usize> {
         self.shards.iter_mut().filter(|shard| !shard.entries.is_empty()).map(Shard::index_keys)

@@ -4,6 +4,7 @@
 //! A node decodes a whole group into one hash table and caches it, so neither the size of a split
 //! nor the cost of a row grows with the number of delete files. It also caches which rows of a row
 //! group are live, and after a commit applies only the new delete files to that mask.
+//! A cached group of equality deletes is extended by its new files.
 
 mod decoded;
 mod equality;
@@ -31,6 +32,8 @@ pub struct DeleteFile {
     pub file_size: u64,
     /// See [`Split::generation`](crate::Split::generation).
     pub generation: u64,
+    /// See [`Split::file_row_count`](crate::Split::file_row_count).
+    pub row_count: Option<u64>,
 }
 
 /// Delete files that have one scope and one key.

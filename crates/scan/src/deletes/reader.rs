@@ -32,6 +32,7 @@ pub(super) async fn read_delete_files(
     context.counters.delete_loads.increment(files.len() as u64);
     let splits = files.iter().map(|file| Split {
         generation: file.generation,
+        file_row_count: file.row_count,
         ..Split::new(file.url.clone(), file.file_size.max(1), 0)
     });
     let mut loader = Loader::new(Arc::new(SharedScan::new(Arc::new(spec), None)), splits.collect());
@@ -42,7 +43,7 @@ pub(super) async fn read_delete_files(
             let (spec, split) = (&loader.scan.spec, &loader.splits[file_index]);
             if !loaded.row_group.projection.columns.iter().all(|column| is_stored(&column.source)) {
                 let error = create_corrupt_error(&split.url, "the delete file lacks a key column");
-                context.abandon_if_corrupt(loaded.row_group.file, &error);
+                context.abandon_if_corrupt(split, &error);
                 return Err(error);
             }
             let mut decoder = RowGroupDecoder::new(context, split, loaded)?;
@@ -54,9 +55,7 @@ pub(super) async fn read_delete_files(
                 memory_bytes = run_decoder(&split.url, || {
                     Ok(add_batch(file_index, &segment.to_batch(&spec.schema)?)?)
                 })
-                .inspect_err(|error| {
-                    context.abandon_if_corrupt(decoder.loaded.row_group.file, error)
-                })?;
+                .inspect_err(|error| context.abandon_if_corrupt(split, error))?;
                 yield_once().await;
             }
         }

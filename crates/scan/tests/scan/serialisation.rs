@@ -13,8 +13,12 @@ fn round_trips_a_spec() {
     spec.name_mapping =
         vec![MappedField { field_id: None, names: vec!["t".into()], fields: vec![] }];
     spec.defaults.insert(1, Constant::Integer(-5));
-    let files =
-        vec![DeleteFile { url: "s3://lake/deletes.parquet".into(), file_size: 9, generation: 7 }];
+    let files = vec![DeleteFile {
+        url: "s3://lake/deletes.parquet".into(),
+        file_size: 9,
+        generation: 7,
+        row_count: Some(3),
+    }];
     spec.delete_groups.push(DeleteGroup { key_ids: vec![1], files });
     spec.key_columns = spec.schema.clone();
     for spec in [spec, create_spec([])] {

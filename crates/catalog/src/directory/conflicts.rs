@@ -1,5 +1,5 @@
-//! Refuses the queries that use a duration whose unit differs between files. Durations are read as
-//! integers, which then cannot be compared.
+//! Refuses the queries that use a field whose files cannot be merged: they differ in its type, or in
+//! the unit of a duration, which is read as an integer.
 
 use std::collections::BTreeMap;
 
@@ -13,20 +13,33 @@ use shoal_core::{Error, ErrorKind, Result};
 use shoal_scan::DurationField;
 
 use super::DataFile;
+use super::schema::get_children;
 
 /// These return a part or the size of their first argument, without reading the fields in it.
 const ACCESSORS: [&str; 5] =
     ["get_field", "array_element", "pg.look_up_key", "array_length", "cardinality"];
 
-pub(super) struct UnitConflict {
+pub(super) struct FieldConflict {
     column_name: String,
-    /// The name of the innermost struct field that holds the duration, if the column has one.
+    /// The name of the innermost struct field that holds a duration, if the other fields are readable.
     field_name: Option<String>,
     error: Error,
 }
 
-impl UnitConflict {
-    /// Fails if `plan`, which scans `columns` of the directory, may use the duration.
+impl FieldConflict {
+    /// Creates a conflict that makes a whole column unreadable.
+    pub(super) fn for_column(column_name: String, error: Error) -> Self {
+        Self { column_name, field_name: None, error }
+    }
+
+    /// Fails if the conflict makes one of `columns` unreadable as a whole.
+    pub(super) fn check_columns(&self, columns: &Schema) -> Result<()> {
+        let is_used =
+            self.field_name.is_none() && columns.column_with_name(&self.column_name).is_some();
+        if is_used { Err(self.error.clone()) } else { Ok(()) }
+    }
+
+    /// Fails if `plan`, which scans `columns` of the directory, may use the field.
     pub(super) fn check_plan(&self, columns: &Schema, plan: &LogicalPlan) -> Result<()> {
         let is_used = columns.column_with_name(&self.column_name).is_some()
             && self.field_name.as_ref().is_none_or(|name| may_use_field(plan, name));
@@ -35,22 +48,22 @@ impl UnitConflict {
 }
 
 /// `schema` is the merged schema of `files`.
-pub(super) fn find_unit_conflicts(files: &[DataFile], schema: &Schema) -> Vec<UnitConflict> {
+pub(super) fn find_unit_conflicts(files: &[DataFile], schema: &Schema) -> Vec<FieldConflict> {
     let (mut first_uses, mut conflicts) = (FxHashMap::default(), BTreeMap::new());
     for file in files {
         let url = &file.listed.url;
         for DurationField { path, unit } in &file.summary.duration_fields {
-            let (first_unit, first_url) = *first_uses.entry(path).or_insert((unit, url));
-            if unit != first_unit && !conflicts.contains_key(path) {
+            let Some((path, field_name)) = resolve_path(schema, path) else { continue };
+            let (first_unit, first_url) = *first_uses.entry(path.clone()).or_insert((unit, url));
+            if unit != first_unit && !conflicts.contains_key(&path) {
                 let message = format!(
                     "column \"{}\" is a duration with the unit {unit:?} in {url}, but \
                      {first_unit:?} in {first_url}; rewrite the files with one unit",
                     path.join(".")
                 );
-                let column = schema.field_with_name(&path[0]).ok();
-                let conflict = UnitConflict {
+                let conflict = FieldConflict {
                     column_name: path[0].clone(),
-                    field_name: column.and_then(|it| find_last_field(it.data_type(), &path[1..])),
+                    field_name,
                     error: Error::new(ErrorKind::Unsupported, message),
                 };
                 conflicts.insert(path, conflict);
@@ -60,22 +73,27 @@ pub(super) fn find_unit_conflicts(files: &[DataFile], schema: &Schema) -> Vec<Un
     conflicts.into_values().collect()
 }
 
-/// Returns the last name in `path` that is a struct's field, and not a part of a list or a map.
-fn find_last_field(data_type: &DataType, path: &[String]) -> Option<String> {
-    let (name, rest) = path.split_first()?;
-    match data_type {
-        DataType::Struct(fields) => {
-            find_last_field(fields.find(name)?.1.data_type(), rest).or_else(|| Some(name.clone()))
+/// Returns a file's `path` in the spelling of `schema`, and its last name that is a struct's field.
+fn resolve_path(schema: &Schema, path: &[String]) -> Option<(Vec<String>, Option<String>)> {
+    let (mut names, mut field_name) = (Vec::new(), None);
+    let mut parent_type = &DataType::Struct(schema.fields.clone());
+    for name in path {
+        let children = get_children(parent_type);
+        let child = children.iter().find(|it| it.name() == name).or_else(|| {
+            children.iter().find(|it| it.name().to_lowercase() == name.to_lowercase())
+        })?;
+        if !names.is_empty() && matches!(parent_type, DataType::Struct(_)) {
+            field_name = Some(child.name().clone());
         }
-        DataType::List(element) => find_last_field(element.data_type(), rest),
-        DataType::Map(entries, _) => match entries.data_type() {
-            DataType::Struct(pair) if name == "value" => {
-                find_last_field(pair.last()?.data_type(), rest)
-            }
-            _ => None,
-        },
-        _ => None,
+        names.push(child.name().clone());
+        // A lookup compares a map's keys as a whole.
+        if matches!(parent_type, DataType::Map(..)) && name == "key" {
+            names.extend(path[names.len()..].iter().map(|it| it.to_lowercase()));
+            break;
+        }
+        parent_type = child.data_type();
     }
+    Some((names, field_name))
 }
 
 /// Returns false only if `plan` does nothing with a struct that has `field_name` but pass it between
