@@ -1,6 +1,7 @@
 """Views whose tables change their schemas, on one node with an SQLite catalog."""
 
 import time
+from contextlib import contextmanager
 from pathlib import Path
 from uuid import uuid4
 
@@ -30,8 +31,20 @@ def catalog(tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def connection(catalog, binary_directory, tmp_path_factory):
-    directory, ledger = tmp_path_factory.mktemp("node"), tmp_path_factory.mktemp("ledger")
+def ledger(tmp_path_factory):
+    return tmp_path_factory.mktemp("ledger")
+
+
+@pytest.fixture(scope="module")
+def connection(catalog, binary_directory, ledger, tmp_path_factory):
+    with connect_to_new_node(
+        catalog, binary_directory, ledger, tmp_path_factory.mktemp("node")
+    ) as connection:
+        yield connection
+
+
+@contextmanager
+def connect_to_new_node(catalog, binary_directory, ledger, directory):
     command = [binary_directory / "shoal", "node", "--catalog", catalog.properties["uri"]]
     command += ["--ledger", ledger.as_uri(), "--threads=2"]
     command += ["--pg-listen=127.0.0.1:0", "--http-listen=127.0.0.1:0"]
@@ -329,7 +342,7 @@ def test_whole_row_reference_has_added_columns(namespace):
     assert ("Oslo", "new") in namespace.read_view()
 
 
-def test_view_is_readable_after_snapshot_expiry(namespace):
+def test_view_is_readable_after_snapshot_expiry(namespace, binary_directory, ledger, tmp_path):
     table = namespace.changed
     add_column(table)
     namespace.create_view("SELECT origin, destination FROM (SELECT DISTINCT * FROM changed) c")
@@ -338,7 +351,9 @@ def test_view_is_readable_after_snapshot_expiry(namespace):
     table.append(ROWS)
     table.maintenance.expire_snapshots().by_ids(expired_ids).commit()
     delete_earlier_metadata(table)
-    assert namespace.read_view() == EXPECTED_ROWS * 2
+    with connect_to_new_node(namespace.catalog, binary_directory, ledger, tmp_path) as connection:
+        namespace.connection = connection
+        assert namespace.read_view() == EXPECTED_ROWS * 2
 
 
 @pytest.mark.parametrize(
