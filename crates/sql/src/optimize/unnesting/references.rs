@@ -41,7 +41,7 @@ impl Parameters {
         unnester: &Unnester,
     ) -> Result<(LogicalPlan, Self)> {
         let mut parameters = Self::default();
-        let subquery = redirect_plan(subquery, &[], &[], &mut |column| {
+        let subquery = redirect_plan(subquery, &[], &mut |column| {
             has_column(outer_schema, column).then(|| parameters.add_column(column, unnester))
         })?;
         Ok((subquery, parameters))
@@ -99,7 +99,7 @@ impl Parameters {
 
     /// Makes `plan` refer to an element of `columns`, in new outer rows, for each parameter.
     pub(super) fn redirect(&self, plan: LogicalPlan, columns: &[Column]) -> Result<LogicalPlan> {
-        redirect_plan(plan, &[], &[], &mut |name| Some(columns[self.find_name(name)?].clone()))
+        redirect_plan(plan, &[], &mut |name| Some(columns[self.find_name(name)?].clone()))
     }
 
     /// Makes `expr` and its subqueries read each parameter from its element of `columns`.
@@ -128,27 +128,21 @@ fn has_column(schema: &DFSchema, column: &Column) -> bool {
 }
 
 /// Applies `redirect` to each reference that neither `plan` itself nor one of `scopes` resolves.
-///
-/// `siblings` are the tables that precede `plan` in `FROM`. They are in scope only below a
-/// `Subquery` operator, which marks `LATERAL`.
+/// The left input of each join is in scope in its right input.
 fn redirect_plan(
     plan: LogicalPlan,
     scopes: &[DFSchemaRef],
-    siblings: &[DFSchemaRef],
     redirect: &mut Redirect,
 ) -> Result<LogicalPlan> {
-    let (mut scopes, mut siblings) = (scopes.to_vec(), siblings.to_vec());
-    if let LogicalPlan::Subquery(_) = plan {
-        scopes.append(&mut siblings);
-    }
+    let mut scopes = scopes.to_vec();
     let is_join = matches!(plan, LogicalPlan::Join(_));
     let inputs: Vec<_> = plan.inputs().iter().map(|input| Arc::clone(input.schema())).collect();
     let plan = plan.map_expressions(|expr| {
         redirect_expression(expr, &scopes, &inputs, redirect).map(Transformed::yes)
     })?;
     let redirect_input = |input: LogicalPlan| {
-        let input = grow_stack(|| redirect_plan(input, &scopes, &siblings, redirect))?;
-        siblings.extend(is_join.then(|| Arc::clone(input.schema())));
+        let input = grow_stack(|| redirect_plan(input, &scopes, redirect))?;
+        scopes.extend(is_join.then(|| Arc::clone(input.schema())));
         Ok(Transformed::yes(input))
     };
     plan.data.map_children(redirect_input).data()
@@ -164,7 +158,7 @@ fn redirect_expression(
     let redirect_node = |mut node: Expr| {
         if let Some(nested) = get_subquery_mut(&mut node) {
             let (plan, scopes) = (nested.subquery.as_ref().clone(), [scopes, inputs].concat());
-            nested.subquery = Arc::new(redirect_plan(plan, &scopes, &[], redirect)?);
+            nested.subquery = Arc::new(redirect_plan(plan, &scopes, redirect)?);
         } else if let Some(target) = get_target(&node)
             && !scopes.iter().any(|scope| has_column(scope, &target))
             && let Some(target) = redirect(&target)
@@ -189,7 +183,7 @@ pub(super) fn refers_to_schema(plan: &LogicalPlan, schema: &DFSchema) -> Result<
 /// Returns whether `plan` has an outer reference that none of its own operators resolves.
 pub(super) fn is_correlated(plan: &LogicalPlan) -> Result<bool> {
     let mut has_reference = false;
-    redirect_plan(plan.clone(), &[], &[], &mut |_| {
+    redirect_plan(plan.clone(), &[], &mut |_| {
         has_reference = true;
         None
     })?;
