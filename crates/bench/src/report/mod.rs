@@ -140,7 +140,7 @@ impl Report {
                 "Per query: {total:.0} kB between nodes, {cross_zone:.0} kB of it between zones\n"
             );
         }
-        if self.run.is_target_benchmark {
+        if self.run.is_target_benchmark && !self.run.store_counters.is_empty() {
             let Cost { cores, store_requests, cross_zone_traffic } =
                 self.dollars_per_million_queries;
             text += &format!(
