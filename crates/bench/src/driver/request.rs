@@ -23,6 +23,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// How many nodes are asked for an answer's snapshots and types, and for how long each.
 const MAX_LOOKUP_ATTEMPTS: usize = 10;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
+/// Makes the attempts outlast the load balancer's detection of a dead node.
+const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The number of each template's first answers that are kept whatever the sampled share.
 const MIN_SAMPLED_ANSWERS: usize = 50;
 /// The SQLSTATE that client libraries give a broken connection.
@@ -141,15 +143,19 @@ impl ClusterClient {
     pub(super) async fn complete_record(&self, record: &mut RequestRecord) -> Result<()> {
         let query_id = record.query_id.clone().ok_or(anyhow!("no query_id notice arrived"))?;
         let mut error = anyhow!("no lookup was attempted");
+        let mut failed_id = None;
         for _ in 0..MAX_LOOKUP_ATTEMPTS {
             let nodes = self.balancer.iter().flat_map(LoadBalancer::list_eligible_nodes);
-            let node = nodes.choose(&mut rand::rng());
+            let node =
+                nodes.filter(|node| Some(&node.id) != failed_id.as_ref()).choose(&mut rand::rng());
             let node = node.unwrap_or_else(|| self.choose_node(&self.lookup_rotation, None));
             match timeout(LOOKUP_TIMEOUT, self.look_up(&node, &query_id, record)).await {
                 Ok(Ok(())) => return Ok(()),
                 Ok(Err(cause)) => error = cause,
                 Err(elapsed) => error = elapsed.into(),
             }
+            failed_id = Some(node.id);
+            sleep(LOOKUP_RETRY_DELAY).await;
         }
         Err(error.context(format!("cannot get the snapshots and types of query {query_id}")))
     }

@@ -264,9 +264,15 @@ mod tests {
     }
 
     #[test]
+    fn a_silent_zone_that_answers_is_reported() {
+        let expected = ["the zone answered queries, so its packets were not dropped"];
+        assert_eq!(list_misses("1m@zone-silent", |_, _| Some(100))[0], expected);
+    }
+
+    #[test]
     fn only_the_lost_zone_may_fail_and_only_for_ten_seconds() {
         let list_misses_with_failures = |seconds: Range<i64>, failed_node| {
-            list_misses("1m@healthy,2m@zone-silent", |second, node| {
+            list_misses("1m@healthy,2m@zone-killed", |second, node| {
                 (node != failed_node || !seconds.contains(&second)).then_some(100)
             })
         };

@@ -21,7 +21,7 @@ LAKE_OPTIONS = ["--mixed", "--shipments=20000", "--days=16", "--files-per-day=4"
 RUN_OPTIONS = [*LAKE_OPTIONS, "--nodes=2", "--zones=2", "--threads=1", "--memory-limit=1GiB"]
 RUN_OPTIONS += ["--workload=full", "--warm-up=0s", "--profile=instant", "--timeout=5m"]
 RUN_OPTIONS += ["--output=output", f"--python={sys.executable}"]
-ROOT = next(path for path in Path(__file__).parents if (path / "Cargo.lock").exists())
+ROOT = Path(__file__).parents[3]
 
 needs_namespaces = pytest.mark.skipif(
     not all(map(shutil.which, ["nft", "ip", "nsenter", "unshare"]))
