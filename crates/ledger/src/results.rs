@@ -37,6 +37,11 @@ impl ResultChunk {
         let compressed = (ipc.len() > MAX_INLINE_BYTES).then(|| compress_stream(&ipc));
         Self { ipc, row_count, compressed }
     }
+
+    /// Returns about the memory that it holds during [`Ledger::write_result_file`].
+    pub fn get_upload_bytes(&self) -> usize {
+        self.compressed.as_ref().unwrap_or(&self.ipc).len()
+    }
 }
 
 fn compress_stream(ipc: &[u8]) -> Bytes {

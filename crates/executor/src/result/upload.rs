@@ -103,7 +103,8 @@ impl Uploader {
     }
 
     fn start_upload(&mut self, bucket: u32, chunk: ResultChunk) -> Result<()> {
-        let size_bytes = chunk.ipc.len();
+        // The lower bound limits the number of requests for rows that compress very well.
+        let size_bytes = chunk.get_upload_bytes().max(chunk.ipc.len() / 4);
         charge_chunk(&self.account, &chunk).map_err(wrap_error)?;
         let (store, query_id) = (Arc::clone(&self.store), self.query_id);
         let task = self.runtime.spawn(async move { store.write_file(query_id, chunk).await });
