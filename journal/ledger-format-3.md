@@ -24,6 +24,24 @@ in which a delayed commit confirms deleted files.
 A keyed or forwarded query now keeps its ID after any step of the store's clock, and a keyed one is dated by its binding. A plain query whose accept turns out to be dated
 over half a retention early is still cancelled and replaced, before any client knows it: after a suspend, peers regard it as expired. Writes must therefore be keyed submissions.
 
+## Measurements
+
+**Collection,** with computed keys and simulated time (`SHOAL_COLLECTION_MINUTES=1440 cargo test -p shoal-simulator --test collection`): 60,000 queries a minute, seven days' retention,
+three nodes, 10% of requests answered 503, and every second collection killed. In a day it deleted 86.3 million keys, at most 5 minutes late, and read no object.
+The comparison with the query log is not part of that run.
+
+**A download** of ten million rows of eight columns, which take 128 MB as Parquet, stores 157 MB instead of 562. Times are for HTTP Arrow with warm caches,
+on one node of two threads and three cores, in three alternating runs. They are debug builds with optimised dependencies, on a busy machine.
+
+| Ledger | Uncompressed | Compressed |
+|---|---|---|
+| The stand-in's `s3` profile | 3.20, 3.15, 3.15 s | 2.79, 2.74, 2.85 s |
+| The same, while uploads in flight were counted uncompressed | 3.11, 3.00, 3.10, 3.35, 3.42, 3.26 s | 3.33, 3.34, 3.32, 2.97, 2.88, 3.08 s |
+| A local directory | 1.27, 1.28, 0.86 s | 2.14, 1.81, 1.84 s |
+
+So a fast local disk is slower by the CPU time of compression. Extrapolated from one file, level 1 takes 2.1 s of CPU for 151 MB, level -3 takes 1.4 s for 192 MB,
+and LZ4 0.9 s for 256 MB, which is already twice the table.
+
 ## What failed
 
 - With the minute in the highest bits, the web UI's short IDs were all equal, and zeros in the lowest would have skewed the scheduler's offers. Both ends are random now.
