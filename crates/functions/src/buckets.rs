@@ -2,7 +2,6 @@
 
 use arrow::array::{Array, Int32Array, make_comparator};
 use arrow::compute::SortOptions;
-use arrow::datatypes::{Decimal128Type, i256};
 use datafusion::common::{DataFusionError, Result};
 use shoal_core::ErrorKind;
 
@@ -23,17 +22,6 @@ pub const OF_FLOAT: Kernel = Kernel::new("pg.width_bucket_float", |arguments| {
             let fraction = (value / divisor - start / divisor) / (end / divisor - start / divisor);
             // Rounding can make the fraction 1.
             ((f64::from(count) * fraction) as i32).min(count - 1)
-        })
-    })?)
-});
-/// As [`OF_FLOAT`], for three `numeric` values with one scale.
-pub const OF_DECIMAL: Kernel = Kernel::new("pg.width_bucket_decimal", |arguments| {
-    arguments.finish(arguments.map_rows::<Int32Array, _>(|row| {
-        let [value, start, end] =
-            [0, 1, 2].map(|it| i256::from_i128(row.get_value::<Decimal128Type>(it)));
-        let count = row.get_integer(3);
-        find_bucket([value, start, end], count, || {
-            ((value - start) * i256::from(count) / (end - start)).as_i128() as i32
         })
     })?)
 });

@@ -15,7 +15,7 @@ use datafusion::physical_expr::expressions::{
 };
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 
-use crate::{IDENTITY, Kernel, characters, fallible, floats, lists};
+use crate::{IDENTITY, Kernel, characters, decimals, fallible, floats, lists};
 
 /// DataFusion's functions that fail for no value.
 const INFALLIBLE_FUNCTIONS: [&str; 16] = [
@@ -37,8 +37,20 @@ const INFALLIBLE_FUNCTIONS: [&str; 16] = [
     "upper",
 ];
 
-const INFALLIBLE_KERNELS: [Kernel; 5] =
-    [IDENTITY, characters::LOWERCASE, fallible::TRY, floats::NORMALIZE, lists::ENCODE_KEY];
+const INFALLIBLE_KERNELS: [Kernel; 12] = [
+    IDENTITY,
+    characters::LOWERCASE,
+    decimals::ABSOLUTE_VALUE,
+    decimals::FROM_FIXED,
+    decimals::GREATER_SCALE,
+    decimals::NEGATE,
+    decimals::SIGN,
+    decimals::TO_TEXT,
+    decimals::TRIM_SCALE,
+    fallible::TRY,
+    floats::NORMALIZE,
+    lists::ENCODE_KEY,
+];
 
 /// The node of a logical or physical expression.
 enum Operation<'a> {

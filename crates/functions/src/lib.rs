@@ -12,7 +12,6 @@ pub mod collections;
 pub mod constructors;
 pub mod datetime;
 pub mod deadline;
-pub mod decimal;
 pub mod decimals;
 pub mod error;
 pub mod fallibility;

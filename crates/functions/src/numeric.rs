@@ -2,13 +2,11 @@
 
 use arrow::array::{ArrayRef, Datum};
 use arrow::compute::kernels::numeric;
-use arrow::datatypes::{
-    DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, DecimalType, Float64Type, Int32Type,
-};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, Float64Type, Int32Type};
 use arrow::error::ArrowError;
 use datafusion::common::Result;
 
-use super::{Arguments, Kernel, create_range_error};
+use super::{Arguments, Kernel};
 
 /// `(T, T) -> T` for an integer type.
 pub const ADD: Kernel = Kernel::new("pg.add", |it| apply_checked(it, numeric::add));
@@ -21,21 +19,6 @@ pub const ROUND_TO_EVEN: Kernel = Kernel::new("pg.round_to_even", |arguments| {
     let values = arguments.get_primitives::<Float64Type>(0)?;
     arguments.finish(values.unary::<_, Float64Type>(f64::round_ties_even))
 });
-/// `(numeric, integer fractional digit count) -> numeric` with the scale of the first argument.
-pub const ROUND_DECIMAL: Kernel = Kernel::new("pg.round_decimal", |arguments| {
-    let scale = i32::from(get_scale(arguments.return_type));
-    arguments.map_pairs::<Decimal128Type, Int32Type, Decimal128Type>(|digits, digit_count| {
-        let removed_count = scale.saturating_sub(digit_count).max(0);
-        rescale(digits, -removed_count)
-            .and_then(
-                |rounded| if rounded == 0 { Some(0) } else { rescale(rounded, removed_count) },
-            )
-            .filter(|it| Decimal128Type::is_valid_decimal_precision(*it, DECIMAL128_MAX_PRECISION))
-            .ok_or_else(|| create_range_error("numeric"))
-    })
-});
-/// `(float8) -> float8`: marks the float that stands for a `numeric` literal of over 38 digits.
-pub const WIDE_LITERAL: Kernel = Kernel::new("pg.wide_literal", |it| it.get_array(0));
 /// `(integer) -> integer`: replaces a negative number with 0.
 pub const CLAMP_NEGATIVE: Kernel = Kernel::new("pg.clamp_negative", |arguments| {
     arguments
@@ -47,24 +30,11 @@ pub const WRAP_MINIMUM: Kernel = Kernel::new("pg.wrap_minimum", |arguments| {
     let wrap = |value| if value == i32::MIN { i32::MAX } else { value };
     arguments.finish(arguments.get_primitives::<Int32Type>(0)?.unary::<_, Int32Type>(wrap))
 });
-/// `(integer) -> numeric`.
-pub const FACTORIAL: Kernel = Kernel::new("pg.factorial", |arguments| {
-    let values = arguments.get_primitives::<Int32Type>(0)?;
-    arguments.finish(values.try_unary::<_, Decimal128Type, _>(|value| {
-        let product = (1..=i128::from(value)).try_fold(1, i128::checked_mul).filter(|_| value >= 0);
-        product.ok_or_else(|| create_range_error(&format!("the factorial of {value} is")))
-    })?)
-});
 
 type CheckedOperator = fn(&dyn Datum, &dyn Datum) -> Result<ArrayRef, ArrowError>;
 
 fn apply_checked(arguments: &Arguments, operator: CheckedOperator) -> Result<ArrayRef> {
     Ok(operator(&*arguments.get_datum(0)?, &*arguments.get_datum(1)?)?)
-}
-
-/// Returns the scale of a decimal type, and 0 for any other.
-pub fn get_scale(data_type: &DataType) -> i8 {
-    if let DataType::Decimal128(_, scale) = data_type { *scale } else { 0 }
 }
 
 /// Divides by a non-zero `divisor`, rounding halves away from zero.

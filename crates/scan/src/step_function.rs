@@ -19,7 +19,7 @@ pub(crate) fn is_step_function(expression: &PhysicalExprRef, schema: &Schema) ->
     while let Some(operand) = get_monotonic_operand(node, schema) {
         is_rounded |= node
             .downcast_ref()
-            .is_some_and(|call: &ScalarFunctionExpr| call.name().ends_with("floor"));
+            .is_some_and(|call: &ScalarFunctionExpr| call.name() == "pg.numeric_floor");
         node = operand;
     }
     is_rounded && node.is::<Column>()
@@ -45,10 +45,6 @@ fn get_monotonic_operand<'a>(
     }
     let call = node.downcast_ref::<ScalarFunctionExpr>()?;
     let (operand, constants) = match (call.name(), call.args()) {
-        ("floor", [operand]) => return Some(operand),
-        ("pg.decimal_divide", [mode, operand, constants @ ..]) if is_literal(mode) => {
-            (operand, constants)
-        }
         (
             "pg.numeric_add"
             | "pg.numeric_divide"

@@ -61,6 +61,29 @@ def submit_query(cursor: dbapi.Cursor, sql: str) -> flight.FlightInfo:
     return flight.FlightInfo.deserialize(partition)
 
 
+@pytest.mark.parametrize(
+    ("expression", "scale", "expected"),
+    [
+        ("id::int / 3.0", 20, "0.66666666666666666667"),
+        ("avg(id * 4000000000000000000) OVER ()", 19, "8000000000000000000"),
+        ("coalesce(nullif(id, 2) * 1.25, 0)", 2, "0"),
+    ],
+)
+def test_computed_numeric_has_one_arrow_scale(cursor, expression, scale, expected):
+    cursor.execute(f"SELECT {expression}, ARRAY[1.5, id] FROM shop.items WHERE id = 2")
+    numbers, arrays = cursor.fetch_arrow_table().columns
+
+    assert numbers.type == pa.decimal128(38, scale)
+    assert numbers.to_pylist() == [decimal.Decimal(expected)]
+    assert arrays.to_pylist() == [[1.5, 2]]
+
+
+@pytest.mark.parametrize("expression", ["id * 1e40", "id / 3e30"])
+def test_numeric_that_its_arrow_type_would_lose_is_refused(cursor, expression):
+    with pytest.raises((adbc_driver_manager.Error, pa.ArrowException), match="decimal128"):
+        cursor.execute(f"SELECT {expression} FROM shop.items WHERE id = 2").fetch_arrow_table()
+
+
 def test_large_result_streams_in_order(cursor):
     cursor.execute("SELECT id, name FROM shop.items ORDER BY id")
 

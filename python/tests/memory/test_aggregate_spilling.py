@@ -3,6 +3,7 @@
 import numpy as np
 import psycopg
 import pytest
+
 from support.local_nodes import LocalNodes, run_query
 
 ROW_COUNT = 100_000

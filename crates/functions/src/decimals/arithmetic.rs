@@ -28,6 +28,9 @@ macro_rules! define_kernel {
 
 /// The cast between two representations.
 pub const CONVERT: Kernel = define_kernel!("pg.numeric_convert", 1, |[value]| Some(value));
+/// [`CONVERT`] from a `Decimal128` to `NUMERIC`, which cannot fail.
+pub const FROM_FIXED: Kernel =
+    Kernel::new_null_preserving("pg.numeric_from_fixed", CONVERT.evaluate);
 /// `a + b`.
 pub const ADD: Kernel = define_kernel!("pg.numeric_add", 2, |[left, right]| left.try_add(&right));
 /// `a - b`.

@@ -26,8 +26,8 @@ use shoal_core::ErrorKind;
 pub(crate) use self::aggregates::create_aggregates;
 pub use self::aggregates::{AGGREGATE_PREFIX, VARIANCE_FROM_SUMS};
 pub use self::arithmetic::{
-    ABSOLUTE_VALUE, ADD, CEILING, CONVERT, DIVIDE, DIVIDE_TO_INTEGER, FLOOR, GCD, LCM, MULTIPLY,
-    NEGATE, REMAINDER, ROUND, SIGN, SUBTRACT, TRUNCATE, WIDTH_BUCKET,
+    ABSOLUTE_VALUE, ADD, CEILING, CONVERT, DIVIDE, DIVIDE_TO_INTEGER, FLOOR, FROM_FIXED, GCD, LCM,
+    MULTIPLY, NEGATE, REMAINDER, ROUND, SIGN, SUBTRACT, TRUNCATE, WIDTH_BUCKET,
 };
 pub use self::conversions::{
     FROM_FLOAT, FROM_TEXT, TO_FLOAT, TO_TEXT, format_values, narrow_constant, parse_constant,
@@ -85,6 +85,7 @@ pub(crate) const KERNELS: &[Kernel] = &[
     EXPONENTIAL,
     FACTORIAL,
     FLOOR,
+    FROM_FIXED,
     FROM_FLOAT,
     FROM_TEXT,
     GCD,

@@ -13,12 +13,10 @@ use arrow::datatypes::DataType;
 use datafusion::common::{DataFusionError, Result};
 use itertools::Itertools;
 use serde_json::value::RawValue;
-use shoal_core::ErrorKind;
 use shoal_core::check_preemption;
 
 use super::{list_elements, list_members, parse_json, quote_string};
 use crate::Kernel;
-use crate::error::wrap_error;
 use crate::text::create_input_error;
 
 /// The Arrow type of `jsonb`.
@@ -56,17 +54,6 @@ pub const NORMALIZE: Kernel =
 /// `(jsonb) -> json`.
 pub const DECODE: Kernel =
     Kernel::new("pg.jsonb_decode", |it| Ok(Arc::new(decode_texts(&it.get_array(0)?)?)));
-/// As [`DECODE`], for an operand of `||` that the binder could not tell from `json`.
-pub const DECODE_JSONB: Kernel = Kernel::new("pg.jsonb_decode_strictly", |arguments| {
-    let values = cast(&arguments.get_array(0)?, &JSONB)?;
-    let mut parts = values.as_binary::<i64>().iter().flatten().filter_map(split_value);
-    if parts.any(|(_, flavor, _)| flavor == Flavor::Json) {
-        let message = "|| of a json column and an untyped string is not supported in a query that \
-            also uses jsonb; cast the string to text";
-        return Err(wrap_error(ErrorKind::Unsupported, message));
-    }
-    Ok(Arc::new(decode_texts(&values)?))
-});
 /// `(jsonb) -> bytea`: the key, which is the same for `1` and `1.0`.
 pub const GET_KEY: Kernel = Kernel::new("pg.jsonb_key", |arguments| {
     let values = cast(&arguments.get_array(0)?, &JSONB)?;

@@ -63,24 +63,6 @@ pub fn create_call(
     Ok(WindowFunction { fun: create_function().into(), params }.into())
 }
 
-/// If `call` has the kernel's form, returns the name and the arguments of the function it evaluates.
-pub fn get_inner_call(call: &mut WindowFunction) -> Option<(&str, &mut [Expr])> {
-    let (frame, arguments) = call.params.args.split_at_mut_checked(FRAME_ARGUMENT_COUNT)?;
-    let description = frame[1].as_literal().filter(|_| call.fun.name() == GeneralWindow.name())?;
-    Some((description.try_as_str()??.split_once(',')?.0, arguments))
-}
-
-/// Makes `call`, which has the kernel's form, return `scale_type`, and evaluate `max` for `sum`.
-pub fn convert_to_scale_call(call: &mut WindowFunction, scale_type: &DataType) -> Result<()> {
-    let arguments = &mut call.params.args;
-    arguments[0] = crate::kernel::create_type_marker(scale_type)?;
-    let description = arguments[1].as_literal().and_then(|it| it.try_as_str()?);
-    if let Some(frame) = description.and_then(|it| it.strip_prefix("sum,")) {
-        arguments[1] = lit(format!("max,{frame}"));
-    }
-    Ok(())
-}
-
 /// Returns `count`, which is an argument of `function`.
 pub fn expect_positive(function: &str, count: i64) -> Result<usize> {
     usize::try_from(count).ok().filter(|count| *count > 0).ok_or_else(|| {

@@ -14,10 +14,10 @@ use super::{Bound, Kind, Typer, call_builtin, call_kernel};
 /// The functions of casts and arithmetic. Each is NULL if an operand is.
 const STRICT_FUNCTIONS: &str = "abs btrim ceil floor ln log10 round sqrt pg.add pg.add_floats pg.add_intervals \
     pg.divide_floats pg.expect_between pg.expect_positive pg.from_local pg.identity pg.json_extract \
-    pg.json_unquote pg.multiply pg.multiply_floats pg.narrow_float pg.round_decimal pg.round_to_even \
+    pg.json_unquote pg.multiply pg.multiply_floats pg.narrow_float pg.round_to_even \
     pg.subtract pg.subtract_floats pg.subtract_intervals pg.to_local";
 /// The kernels of `numeric` are strict too.
-const STRICT_PREFIXES: [&str; 2] = ["pg.decimal_", "pg.numeric_"];
+const STRICT_PREFIX: &str = "pg.numeric_";
 
 impl Typer {
     /// The result is that of `CAST`, or NULL where that fails on the value.
@@ -121,7 +121,7 @@ fn tolerate_strict_errors(mut expr: Expr) -> Result<Expr> {
         Expr::BinaryExpr(binary) => binary.op.returns_null_on_null(),
         Expr::ScalarFunction(call) => {
             STRICT_FUNCTIONS.split(' ').any(|name| name == call.name())
-                || STRICT_PREFIXES.iter().any(|prefix| call.name().starts_with(prefix))
+                || call.name().starts_with(STRICT_PREFIX)
         }
         _ => false,
     };

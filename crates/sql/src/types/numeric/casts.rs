@@ -41,7 +41,8 @@ impl Typer {
             (Float, _) => decimals::FROM_FLOAT,
             (Numeric, Text) => decimals::TO_TEXT,
             (Numeric, Float) => decimals::TO_FLOAT,
-            (Decimal, Numeric) | (Numeric, Decimal) => decimals::CONVERT,
+            (Decimal, Numeric) => decimals::FROM_FIXED,
+            (Numeric, Decimal) => decimals::CONVERT,
             (Integer, Numeric) => return convert_through(value, limits.to_decimal_type()),
             // Arrow's cast to an integer truncates.
             (source, Integer) if source == Numeric || limits.scale > 0 => {
@@ -64,7 +65,7 @@ impl Typer {
             }
         }
         let mut operands = vec![value];
-        if target.kind == Numeric && kernel == decimals::CONVERT {
+        if kernel == decimals::FROM_FIXED {
             append_type_markers(&mut operands)?;
         }
         kernel.call(list_exprs(operands), &target.data_type)

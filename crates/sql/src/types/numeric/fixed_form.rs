@@ -49,7 +49,7 @@ impl Typer {
             return self
                 .select_fixed_form(call.args.iter(), |values| call_builtin("coalesce", values));
         } else if let (true, [value, marker, _]) =
-            (decimals::CONVERT.is_called_by(expr), &call.args[..])
+            (decimals::FROM_FIXED.is_called_by(expr), &call.args[..])
         {
             return create_leaf(Bound::new(value.clone(), marker.as_literal()?.data_type()));
         }
