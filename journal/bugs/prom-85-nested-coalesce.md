@@ -6,8 +6,7 @@
 
 **Fix.** `workarounds/nested_coalesce.rs` stops expanding after three levels. Depth 12 takes 0.3 s in a debug build.
 
-**Still open.** A fallback that is computed or cast may fail, so it needs a guard with a copy of the first operand: 6 to 8 s at depth 8 in a debug build.
-Nested `CASE`, nesting in a middle operand, booleans, nested types and calls with subqueries are unchanged.
+**Superseded** by the lazy `coalesce` of [the function table](../function-table.md), which also covers computed fallbacks and `CASE`.
 
 **Test.** `test_nested_coalesce_is_planned_in_time` in `python/tests/clients/test_numeric_scales.py`, and the expected failure after it.
 

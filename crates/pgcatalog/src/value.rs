@@ -12,6 +12,7 @@ use datafusion::sql::sqlparser::ast::{self, ArrayElemTypeDef};
 use itertools::Itertools;
 use pgwire::api::Type;
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_functions::decimals::{CONVERT, NUMERIC};
 use shoal_sql::convert_error;
 
 use crate::memory::reserve_bytes;
@@ -271,7 +272,23 @@ impl Value {
         if scalar.data_type() == *data_type {
             return Ok(scalar);
         }
-        scalar.cast_to(data_type).map_err(convert_error)
+        let convert_numeric = |source: ScalarValue| {
+            let source = if source.data_type().is_integer() {
+                source.cast_to(&DataType::Decimal128(19, 0))?
+            } else {
+                source
+            };
+            ScalarValue::try_from_array(
+                &CONVERT.evaluate_column(&source.to_array()?, data_type)?,
+                0,
+            )
+        };
+        // Arrow does not know the encoding of a number with its own scale.
+        match *data_type == NUMERIC || scalar.data_type() == NUMERIC {
+            true => convert_numeric(scalar),
+            false => scalar.cast_to(data_type),
+        }
+        .map_err(convert_error)
     }
 }
 

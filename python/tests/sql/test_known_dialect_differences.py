@@ -30,22 +30,6 @@ def test_answer_equals_that_of_postgres(node, sql):
     assert run_query(node, sql) == [(True,)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=(AssertionError, pytest.fail.Exception), reason="Q1: another outcome"
-)
-@pytest.mark.parametrize(
-    ("sql", "expected_sqlstate"),
-    [
-        ("SELECT '7'::text = 7", "42883"),
-        ("SELECT x = DATE '2024-01-01' FROM (VALUES ('2024-01-01')) t (x)", "42883"),
-    ],
-)
-def test_error_equals_that_of_postgres(node, sql, expected_sqlstate):
-    with pytest.raises(psycopg.Error) as raised:
-        run_query(node, sql)
-    assert raised.value.sqlstate == expected_sqlstate
-
-
 @pytest.mark.xfail(strict=True, raises=psycopg.Error, reason="PROM-9: valid SQL is refused")
 @pytest.mark.parametrize(
     "sql",

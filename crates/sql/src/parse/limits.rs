@@ -200,37 +200,11 @@ fn count_levels(expr: &Expr) -> usize {
             ..
         }
         | Expr::CompoundFieldAccess { .. } => true,
-        Expr::Function(call) => match fold_object_name(&call.name).pop().as_deref() {
-            // It copies all operands but the last, in which generated SQL nests it.
-            Some("coalesce" | "ifnull" | "nvl") => return MAX_NESTING_DEPTH / 16,
-            name => {
-                matches!(
-                    name,
-                    Some(
-                        "array_remove_all"
-                            | "array_replace"
-                            | "array_replace_all"
-                            | "list_remove_all"
-                            | "list_replace_all"
-                            | "contains"
-                            | "sequence"
-                            | "max_by"
-                            | "min_by"
-                            | "nullif"
-                            | "row"
-                    )
-                ) || name.is_some_and(is_copying_aggregate)
-            }
-        },
+        // The binder limits the copies that any other function makes.
+        Expr::Function(call) => fold_object_name(&call.name) == ["row"],
         _ => false,
     };
     if is_copying { MAX_NESTING_DEPTH / 8 } else { 1 }
-}
-
-fn is_copying_aggregate(name: &str) -> bool {
-    matches!(name, "avg" | "corr" | "regr_r2")
-        || name.starts_with("stddev")
-        || name.starts_with("var")
 }
 
 fn count_set_operands(body: &SetExpr) -> usize {

@@ -76,6 +76,9 @@ impl Typer {
         _: &str,
         [value, thresholds]: [Bound; 2],
     ) -> Result<Bound> {
+        if value.get_kind() == Kind::Array {
+            return Err(create_signature_error("function width_bucket", [&value, &thresholds]));
+        }
         let arguments = [extract_key(value)?.expr, map_elements(thresholds, extract_key)?.expr];
         call_kernel(buckets::OF_THRESHOLDS, arguments, &DataType::Int32)
     }
@@ -308,9 +311,11 @@ impl Typer {
     /// Binds `generate_series(start, stop[, step])` as an array.
     pub(super) fn bind_series(&self, _: &str, arguments: Vec<Bound>) -> Result<Bound> {
         let mut arguments = self.type_series_bounds(arguments)?;
-        let (element_type, zone) = match (arguments[0].get_kind(), arguments.len()) {
-            (Kind::Timestamp, 3) => (TIMESTAMP, lit("UTC")),
-            (Kind::TimestampTz, 3) => (create_timestamptz_type(), self.get_zone_literal()),
+        let (element_type, zone) = match arguments.iter().map(Bound::get_kind).collect_vec()[..] {
+            [Kind::Timestamp, Kind::Timestamp, Kind::Interval] => (TIMESTAMP, lit("UTC")),
+            [Kind::TimestampTz, Kind::TimestampTz, Kind::Interval] => {
+                (create_timestamptz_type(), self.get_zone_literal())
+            }
             _ if arguments.iter().all(|it| it.is_unknown() || it.get_kind() == Kind::Integer) => {
                 let common = self.find_operand_type(&arguments).unwrap_or(DataType::Int32);
                 arguments.resize(3, Bound::from_value(1.into()));

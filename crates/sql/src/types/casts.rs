@@ -120,6 +120,8 @@ impl Typer {
                 let expr = call_builtin("make_array", elements.try_collect()?);
                 Ok(Bound::new(expr, create_list_type(element_type.clone())))
             }
+            // The cast of one text is no chain of kernels, because it trims the text.
+            _ if source.kind == Kind::Text && element_type.is_integer() => Ok(array),
             _ => map_elements(array, |element| self.convert_operand(element, element_type.clone())),
         }
     }

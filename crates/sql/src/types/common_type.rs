@@ -54,8 +54,10 @@ impl Typer {
                     Purpose::Comparison => ErrorKind::UndefinedFunction,
                     _ => ErrorKind::TypeMismatch,
                 };
+                let operand =
+                    if common.kind.min(next.kind) == Kind::Text { "the text" } else { "one value" };
                 let message = format!(
-                    "the types {common} and {next} cannot be matched in {context}; add a cast"
+                    "the types {common} and {next} cannot be matched in {context}; cast {operand}"
                 );
                 wrap_error(kind, message)
             })
@@ -147,7 +149,7 @@ impl Typer {
         match value.sql_type.modifier {
             // Trino and Spark have columns of an unknown type.
             _ if value.get_type().is_null() && self.dialect != Dialect::Postgres => Ok(value),
-            _ if value.is_unknown() => self.convert_operand(value, DataType::Utf8),
+            _ if value.is_unknown() => self.convert_operand(value, TEXT),
             Modifier::InferredParameter(_) => Ok(value.with_modifier(Modifier::None)),
             _ => Ok(value),
         }

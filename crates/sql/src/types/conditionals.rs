@@ -2,7 +2,7 @@
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{Case, Expr, Operator, try_cast};
+use datafusion::logical_expr::{Case, Expr, Operator, lit, try_cast};
 use itertools::Itertools;
 use shoal_functions::{floats, lazy_coalesce};
 
@@ -32,6 +32,9 @@ impl Typer {
                 *key = call_kernel(floats::NORMALIZE, [key.expr.clone()], key.get_type())?;
             }
             subject_key = conditions.pop().map(|key| Box::new(key.expr));
+        } else if conditions.iter().any(|it| is_deeply_nested(&it.expr)) {
+            // Without a subject, DataFusion also traverses the conditions to derive the nullability.
+            subject_key = Some(Box::new(lit(true)));
         }
         let (results, sql_type) = self.unify(results, "CASE")?;
         let mut results =

@@ -6,7 +6,7 @@ use datafusion::logical_expr::lit;
 use itertools::Itertools;
 use shoal_functions::{floats, numeric};
 
-use super::{Bound, Typer, call_function, call_kernel};
+use super::{Bound, Kind, Typer, call_function, call_kernel, create_signature_error};
 
 impl Typer {
     /// Calls DataFusion's function `name`, which would give NaN outside its domain.
@@ -27,6 +27,9 @@ impl Typer {
 
     /// Binds `gcd` or `lcm`, whose result has the type of its arguments.
     pub(super) fn bind_divisor(&self, name: &str, arguments: Vec<Bound>) -> Result<Bound> {
+        if arguments.iter().any(|it| !it.is_unknown() && it.get_kind() != Kind::Integer) {
+            return Err(create_signature_error(&format!("function {name}"), &arguments));
+        }
         let is_wide = self.find_operand_type(&arguments) == Some(DataType::Int64);
         let common = if is_wide { DataType::Int64 } else { DataType::Int32 };
         let arguments = arguments.into_iter().map(|it| self.convert_operand(it, common.clone()));

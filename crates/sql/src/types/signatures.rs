@@ -120,6 +120,8 @@ impl Typer {
             "any" | "element" | "value" => true,
             "array" => kind == Kind::Array,
             "int" => kind == Kind::Integer,
+            "float" => return kind == Kind::Float,
+            "printable" => kind.is_textual() || kind.is_number() || kind.is_temporal(),
             "number" | "float8" => kind.is_number(),
             "datetime" | "timestamp" | "timestamptz" => kind.is_datetime(),
             "interval" => matches!(kind, Kind::Interval | Kind::Time),
@@ -141,7 +143,7 @@ impl Typer {
         let defaults = parameters[arguments.len()..].iter().filter_map(|it| it.default);
         arguments.extend(defaults.map(|text| Bound::from_value(text.into())));
         let convert = |(value, parameter): (Bound, &Parameter)| match parameter.type_name {
-            "text" => self.convert_to_text(value),
+            "text" | "printable" => self.convert_to_text(value),
             "value" => Ok(value),
             "json" => self.convert_to_json_text(value),
             "int" => self.convert_untyped(value, DataType::Int32),

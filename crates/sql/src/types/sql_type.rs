@@ -141,14 +141,11 @@ pub(crate) struct SqlType {
 impl SqlType {
     pub(crate) const UNKNOWN: Self = Self::from_parts(Kind::Unknown, DataType::Null);
     pub(crate) const BOOLEAN: Self = Self::from_parts(Kind::Boolean, DataType::Boolean);
-    pub(crate) const INTEGER: Self = Self::from_parts(Kind::Integer, DataType::Int32);
     pub(crate) const BIGINT: Self = Self::from_parts(Kind::Integer, DataType::Int64);
     pub(crate) const DOUBLE: Self = Self::from_parts(Kind::Float, DataType::Float64);
     pub(crate) const TEXT: Self = Self::from_parts(Kind::Text, TEXT);
     pub(crate) const DATE: Self = Self::from_parts(Kind::Date, DataType::Date32);
-    pub(crate) const TIMESTAMP: Self = Self::from_parts(Kind::Timestamp, TIMESTAMP);
     pub(crate) const INTERVAL: Self = Self::from_parts(Kind::Interval, INTERVAL);
-    pub(crate) const JSON: Self = Self::from_parts(Kind::Json, JSON);
     pub(crate) const JSONB: Self = Self::from_parts(Kind::Jsonb, JSONB);
 
     pub(super) const fn from_parts(kind: Kind, data_type: DataType) -> Self {

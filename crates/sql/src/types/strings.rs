@@ -118,6 +118,10 @@ impl Typer {
     /// Binds `text <operator> pattern` for `~~` (`LIKE`), `~`, and their variants with `!` and `*`.
     pub(crate) fn bind_match(&self, operator: &str, [text, pattern]: [Bound; 2]) -> Result<Bound> {
         text.refuse_padding()?;
+        let [text, pattern] = [text, pattern].map(|operand| match operand.get_kind() {
+            Kind::Bytea if operator.ends_with("~~") => operand.cast_to(&DataType::Utf8),
+            _ => operand,
+        });
         let construct = format!("operator {operator}");
         let (text, pattern) =
             (self.expect_text(&construct, text)?, self.expect_text(&construct, pattern)?);

@@ -96,8 +96,6 @@ fn oversized_statements_are_refused() {
         format!("SELECT 1{}", "::int".repeat(count)),
         format!("SELECT 1::int{}", "[]".repeat(count)),
         format!("SELECT {}1{}", "(".repeat(count), ")".repeat(count)),
-        format!("SELECT {}1{}", "avg(".repeat(60), ")".repeat(60)),
-        format!("SELECT {}a{}", "coalesce(".repeat(60), ", 1)".repeat(60)),
         format!("SELECT {}a", "NOT ".repeat(count)),
         format!("SELECT {}1", "CASE WHEN ".repeat(count)),
         format!("SELECT 1{}", " UNION SELECT 1".repeat(count / 2)),

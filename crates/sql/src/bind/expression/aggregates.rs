@@ -29,7 +29,9 @@ impl Binder<'_> {
         syntax: &ast::Function,
     ) -> Result<Bound> {
         let (function, call) = self.resolve_aggregate(name, syntax)?;
-        let has_partition_values = are_partition_values(&call.arguments);
+        // The other arguments only select among the values of the first.
+        let has_partition_values =
+            are_partition_values(call.arguments.get(..1).unwrap_or_default());
         let result = self.typer.bind_aggregate(function, call)?;
         Ok(inherit_modifier(self.register_calls(result)?, has_partition_values))
     }

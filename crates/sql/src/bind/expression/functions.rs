@@ -2,7 +2,9 @@
 
 use std::mem;
 
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DataFusionError, Result, internal_err};
+use datafusion::logical_expr::Expr;
 use datafusion::sql::sqlparser::ast::{
     self, DuplicateTreatment, Expr as Syntax, FunctionArg, FunctionArgExpr, FunctionArguments,
 };
@@ -23,6 +25,11 @@ use crate::types::{
 const MAX_EXPANDED_NODE_COUNT: usize = MAX_SQL_BYTES / 2;
 /// The names of the parameters of `make_interval`, the only function that has named ones.
 const INTERVAL_FIELDS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
+
+/// The most nodes that one call may copy. Nesting calls that repeat an argument is exponential.
+const MAX_COPIED_NODE_COUNT: usize = 16_384;
+/// No conversion of an argument adds more nodes than this.
+const MAX_CONVERSION_NODE_COUNT: usize = 16;
 
 impl Binder<'_> {
     pub(super) fn bind_function(&mut self, call: &ast::Function) -> Result<Bound> {
@@ -104,6 +111,10 @@ impl Binder<'_> {
     /// Calls the scalar function or the operator `name` of the function table.
     pub(crate) fn bind_scalar_call(&mut self, name: &str, arguments: Vec<Bound>) -> Result<Bound> {
         let has_partition_values = are_partition_values(&arguments);
+        let argument_node_count: usize = arguments.iter().map(|it| count_nodes(&it.expr)).sum();
+        let max_node_count = argument_node_count
+            + MAX_CONVERSION_NODE_COUNT * arguments.len()
+            + MAX_COPIED_NODE_COUNT;
         let result =
             match self.typer.resolve_call(name, list_overloads(name).iter().copied(), arguments)? {
                 Resolution::Bound(result) => result,
@@ -115,6 +126,10 @@ impl Binder<'_> {
                     _ => return internal_err!("function {name} is not scalar"),
                 },
             };
+        if count_nodes(&result.expr) > max_node_count {
+            let message = format!("function {name} repeats an argument that is nested too deeply");
+            return Err(wrap_error(ErrorKind::LimitExceeded, message));
+        }
         Ok(inherit_modifier(result, has_partition_values))
     }
 
@@ -215,7 +230,9 @@ impl Binder<'_> {
 
 /// Text that is computed only from partition values converts implicitly, as they do.
 pub(super) fn inherit_modifier(result: Bound, has_partition_values: bool) -> Bound {
-    if has_partition_values && result.get_kind() == Kind::Text {
+    if has_partition_values
+        && result.sql_type.get_element_type().map_or(result.get_kind(), |it| it.kind) == Kind::Text
+    {
         result.with_modifier(Modifier::PartitionValue)
     } else {
         result
@@ -229,6 +246,15 @@ pub(super) fn get_function_name(call: &ast::Function) -> String {
 
 pub(super) fn list_arguments(call: &ast::Function) -> &[FunctionArg] {
     if let FunctionArguments::List(list) = &call.args { &list.args } else { &[] }
+}
+
+fn count_nodes(expr: &Expr) -> usize {
+    let mut node_count = 0;
+    let _ = expr.apply(|_| {
+        node_count += 1;
+        Ok(TreeNodeRecursion::Continue)
+    });
+    node_count
 }
 
 fn has_aggregate_clause(call: &ast::Function) -> bool {

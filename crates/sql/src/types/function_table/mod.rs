@@ -33,6 +33,8 @@ pub(crate) struct Function {
     /// own for one of these:
     ///
     /// - `int`, `number`, `datetime`: any integer, any number, and a date or either timestamp.
+    /// - `float`: either float, but no untyped value.
+    /// - `printable`: text, or a number, a date or a time, which the function gets as text.
     /// - `array`, `element`: arrays and values that are converted to one element type.
     /// - `json`: any type that has a JSON text, which is what the function gets.
     /// - `any`: any type but `char(n)`, whose padding could matter. `value` accepts that too.

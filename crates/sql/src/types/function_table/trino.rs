@@ -92,6 +92,6 @@ pub(super) const FUNCTIONS: &[Function] = &[
     define("min_by", "any, any, int8?", Aggregate(Typer::bind_extreme_row)),
     define("$any_value arbitrary", "any", OrderedAggregate(Typer::bind_any_value)),
     define("map_agg", "any, any", OrderedAggregate(Typer::bind_collection)),
-    define("$string_agg listagg", "text, text=", OrderedAggregate(Typer::bind_plain_aggregate)),
-    define("$string_agg listagg", "text, text=", OrderedSet(Typer::bind_plain_aggregate)),
+    define("$string_agg listagg", "printable, text=", OrderedAggregate(Typer::bind_plain_aggregate)),
+    define("$string_agg listagg", "printable, text=", OrderedSet(Typer::bind_plain_aggregate)),
 ];
