@@ -9,6 +9,7 @@ use arrow::datatypes::{DataType, Schema, SchemaRef};
 use arrow::record_batch::RecordBatch;
 use async_trait::async_trait;
 use datafusion::scalar::ScalarValue;
+use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -201,15 +202,9 @@ impl SystemCatalog {
     /// A table that was dropped, is forbidden or corrupt, or needs an unsupported feature has no
     /// columns, so that it does not hide the others.
     pub async fn load_schemas(&self, tables: Vec<TableEntry>) -> Result<Vec<SchemaRef>> {
-        let load_schema = |table| async move {
-            let schema = ignore_table_error(&table, self.source.load_schema(&table).await)?;
-            Result::<_>::Ok(schema.unwrap_or_else(|| Arc::new(Schema::empty())))
-        };
-        stream::iter(tables)
-            .map(load_schema)
-            .buffered(MAX_CONCURRENT_SCHEMA_LOADS)
-            .try_collect()
-            .await
+        let loads = tables.iter().map(|table| self.source.load_schema(table)).collect();
+        let schemas = self.collect_details(loads).await?.into_iter();
+        Ok(schemas.map(|schema| schema.unwrap_or_else(|| Arc::new(Schema::empty()))).collect())
     }
 
     /// Returns the SQL of each of `views`, or `None` where it cannot be read.
@@ -217,9 +212,38 @@ impl SystemCatalog {
         &self,
         views: Vec<&TableEntry>,
     ) -> Result<Vec<Option<String>>> {
-        let load_text =
-            |view| async move { ignore_table_error(view, self.source.load_view_text(view).await) };
-        stream::iter(views).map(load_text).buffered(MAX_CONCURRENT_SCHEMA_LOADS).try_collect().await
+        let loads = views.into_iter().map(|view| self.source.load_view_text(view)).collect();
+        self.collect_details(loads).await
+    }
+
+    /// Returns the result of each of `loads`, or `None` after an error that describes only its table.
+    /// Any other error may be a failure of the catalog.
+    async fn collect_details<T>(
+        &self,
+        loads: Vec<BoxFuture<'_, Result<Option<T>>>>,
+    ) -> Result<Vec<Option<T>>> {
+        use ErrorKind::{
+            Corrupt, LimitExceeded, MissingFile, PermissionDenied, UndefinedTable, Unsupported,
+        };
+        let table_error_kinds =
+            [Corrupt, LimitExceeded, MissingFile, PermissionDenied, UndefinedTable, Unsupported];
+        let mut results = stream::iter(loads).buffered(MAX_CONCURRENT_SCHEMA_LOADS);
+        let (mut details, mut has_denial) = (Vec::new(), false);
+        while let Some(result) = results.next().await {
+            details.push(match result {
+                Err(error) if table_error_kinds.contains(&error.kind) => {
+                    tracing::debug!(%error, "a table is listed without its details");
+                    has_denial |= error.kind == PermissionDenied;
+                    None
+                }
+                result => result?,
+            });
+        }
+        // Expired credentials deny this request too, unlike a rule for one table.
+        if has_denial {
+            self.source.list_namespaces().await?;
+        }
+        Ok(details)
     }
 
     /// Returns the types of the parameters and of the result of a [`Query::is_catalog_query`].
@@ -298,25 +322,4 @@ async fn apply_run_time<T>(timeout: Duration, work: impl Future<Output = Result<
         let message = format!("the query exceeded statement_timeout or run_time ({timeout:?})");
         Error::new(ErrorKind::Cancelled, message)
     })?
-}
-
-/// Ignores an error that describes only `table`. Any other may be a failure of the catalog.
-fn ignore_table_error<T>(table: &TableEntry, result: Result<Option<T>>) -> Result<Option<T>> {
-    use ErrorKind::{
-        Corrupt, LimitExceeded, MissingFile, PermissionDenied, UndefinedTable, Unsupported,
-    };
-    match result {
-        Err(
-            error @ Error {
-                kind:
-                    Corrupt | LimitExceeded | MissingFile | PermissionDenied | UndefinedTable
-                    | Unsupported,
-                ..
-            },
-        ) => {
-            tracing::debug!(?table, %error, "a table is listed without its details");
-            Ok(None)
-        }
-        result => result,
-    }
 }

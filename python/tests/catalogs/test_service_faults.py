@@ -445,6 +445,20 @@ def test_current_schema_finds_a_forbidden_namespace_in_the_listing(start_lake, c
         assert connection.execute("SELECT current_schema()").fetchall() == [("db",)]
 
 
+def test_columns_are_not_omitted_after_the_loss_of_all_access(start_lake, catalog):
+    lake = start_lake(catalog)
+
+    def deny_access(_namespace):
+        if "/tables/" not in flask.request.path:
+            return None
+        catalog.rest_server.required_headers = {"Absent": "so every later request fails"}
+        return {}, 403
+
+    catalog.rest_server.intercept_request = deny_access
+    with pytest.raises(psycopg.Error, match="400"):
+        lake.run_query("SELECT column_name FROM information_schema.columns")
+
+
 def test_columns_are_not_omitted_after_a_catalog_error(start_lake, catalog):
     lake = start_lake(catalog)
     catalog.rest_server.intercept_request = lambda _: (

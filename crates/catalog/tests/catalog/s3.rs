@@ -15,6 +15,21 @@ async fn pin_snapshot(warehouse: &Warehouse) -> Option<i64> {
 }
 
 #[tokio::test]
+async fn namespace_check_reads_only_one_table() {
+    let warehouse = Warehouse::with_s3().await;
+    assert_eq!(warehouse.catalog.has_objects("db").await, Ok(false));
+    for name in (0..20).map(|index| format!("t{index}")) {
+        TableWriter::new(&warehouse, &name, &[(1, "id", "long")]).commit_snapshot();
+        warehouse.upload_table(&name).await;
+    }
+    let count_requests = || warehouse.server.as_ref().unwrap().get_counters().get_request_count();
+    let initial_count = count_requests();
+    assert_eq!(warehouse.catalog.has_objects("db").await, Ok(true));
+    let request_count = count_requests() - initial_count;
+    assert!(request_count < 20, "{request_count} requests for 20 tables");
+}
+
+#[tokio::test]
 async fn lookup_follows_commits_with_any_hint() {
     let warehouse = Warehouse::with_s3().await;
     let mut writer = TableWriter::new(&warehouse, "t", &[(1, "id", "long")]);

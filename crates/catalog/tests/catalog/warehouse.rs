@@ -21,7 +21,7 @@ pub(crate) struct Warehouse {
     pub directory: TempDir,
     pub catalog: Catalog,
     storage: Storage,
-    _server: Option<StoreServer>,
+    pub server: Option<StoreServer>,
 }
 
 impl Warehouse {
@@ -48,7 +48,7 @@ impl Warehouse {
         server: Option<StoreServer>,
     ) -> Self {
         let catalog = Catalog::open(url, storage.clone(), CACHE_BYTES).await.unwrap();
-        Self { directory, catalog, storage, _server: server }
+        Self { directory, catalog, storage, server }
     }
 
     /// Returns the URL that [`Self::upload_table`] gives the file at `path`.
