@@ -40,6 +40,7 @@ use crate::memory::crash_markers::CrashMarkers;
 use crate::memory::fluctuation::start_memory_fluctuation;
 use crate::memory::guard::start_memory_guard;
 use crate::memory::plans::PlanMemory;
+use crate::monitoring::demand::export_demand;
 use crate::monitoring::inspector::NodeInspector;
 use crate::monitoring::system_tables::{create_system_tables, format_query_log_url};
 use crate::peers::damaged_files::broadcast_epochs;
@@ -274,6 +275,7 @@ impl Node {
         tasks.spawn(result_index.run_replication().map(Ok));
         tasks.spawn(store_access.run_checks().map(Ok));
         tasks.spawn(memory_guard.map(|()| Err(report_failure("the memory guard panicked"))));
+        tasks.spawn(export_demand(control.clone()).map(Ok));
         tasks.spawn(update_metrics(metrics).map(Ok));
         tasks.spawn(monitor.clone().run_usage_sampling().map(Ok));
         tasks.spawn(monitor.run_replication().map(Ok));

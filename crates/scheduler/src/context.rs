@@ -8,10 +8,10 @@ use shoal_core::{AttemptId, NodeId, QueryId};
 use crate::costs::CostModel;
 use crate::durable::Request;
 use crate::liveness::Liveness;
+use crate::loads::Loads;
 use crate::message::{Body, Subject, ToProber};
 use crate::peers::Peers;
 use crate::policy::RepeatBudget;
-use crate::speeds::Speeds;
 use crate::{Action, LedgerRequest, Message, SchedulerOptions};
 
 pub(crate) struct Context {
@@ -29,7 +29,7 @@ pub(crate) struct Context {
     /// What congestion currently adds to every timeout for a peer's message.
     pub(crate) congestion_delay: Duration,
     pub(crate) costs: CostModel,
-    pub(crate) speeds: Speeds,
+    pub(crate) loads: Loads,
     pub(crate) repeat_budget: RepeatBudget,
     pub(crate) actions: VecDeque<Action>,
     /// Messages between the roles of this node.
@@ -50,7 +50,7 @@ impl Context {
             is_exiting: false,
             congestion_delay: Duration::ZERO,
             costs: CostModel::new(),
-            speeds: Speeds::default(),
+            loads: Loads::default(),
             repeat_budget: RepeatBudget::new(),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
@@ -59,11 +59,11 @@ impl Context {
     }
 
     pub(crate) fn send(&mut self, to: NodeId, query_id: QueryId, body: impl Into<Body>) {
-        self.send_message(to, Message(Subject::Query(query_id, body.into())));
+        self.send_message(to, Subject::Query(query_id, body.into()));
     }
 
     pub(crate) fn send_to_prober(&mut self, to: NodeId, message: ToProber) {
-        self.send_message(to, Message(Subject::Health(message)));
+        self.send_message(to, Subject::Health(message));
     }
 
     pub(crate) fn send_to_neighbours(&mut self, message: ToProber) {
@@ -72,7 +72,8 @@ impl Context {
         }
     }
 
-    fn send_message(&mut self, to: NodeId, message: Message) {
+    fn send_message(&mut self, to: NodeId, subject: Subject) {
+        let message = Message { subject, load: self.loads.get_local_load() };
         if to == self.node_id {
             self.loopback.push_back(message);
         } else {

@@ -236,7 +236,6 @@ impl Driver {
         match message {
             ToDriver::Claim(claim) => {
                 context.peers.set_warm(from, claim.is_warm);
-                context.speeds.record_slowdown(from, claim.slowdown);
                 self.dispatcher.handle_claim(context, from, claim);
             }
             ToDriver::Decline => self.dispatcher.handle_decline(context, from),

@@ -29,13 +29,13 @@ mod interface;
 mod isolation;
 mod lease_table;
 mod liveness;
+mod loads;
 mod message;
 mod options;
 mod peers;
 mod policy;
 mod prober;
 mod scheduler;
-mod speeds;
 mod sweeper;
 #[cfg(test)]
 mod testing;

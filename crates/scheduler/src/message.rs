@@ -13,6 +13,7 @@ use shoal_ledger::QueryHeader;
 use crate::FinishedAttempt;
 use crate::costs::{CostReport, Work};
 use crate::health::Measurements;
+use crate::loads::Load;
 use crate::warmer::WarmUp;
 
 /// An offer that has drawn no claim for this long is repeated, because it may have been lost.
@@ -20,14 +21,18 @@ pub(crate) const OFFER_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A message. Only nodes of the same build exchange them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Message(pub(crate) Subject);
+pub struct Message {
+    pub(crate) subject: Subject,
+    /// Of the sender.
+    pub(crate) load: Load,
+}
 
 impl Message {
     /// Returns whether it shows that the sender receives this node's offers or probes.
     pub(crate) fn is_answer(&self) -> bool {
         use ToDriver::{Claim, Decline, Defer};
         matches!(
-            self.0,
+            self.subject,
             Subject::Health(ToProber::ProbeReply { .. })
                 | Subject::Query(_, Body::ToDriver(Claim(_) | Decline | Defer(_)))
         )
@@ -157,8 +162,6 @@ pub(crate) struct Claim {
     pub(crate) known_stages: Vec<StageIndex>,
     /// Whether the worker's recent warm-ups found their data cached.
     pub(crate) is_warm: bool,
-    /// The time that its batches take, as a multiple of their estimates.
-    pub(crate) slowdown: f32,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -190,6 +190,11 @@ impl Scheduler {
         self.prober.is_slow()
     }
 
+    /// Returns the compute threads that this node's recent queries of `class` need, refused ones included.
+    pub fn estimate_demand(&self, now: Instant, class: WorkloadClass) -> f64 {
+        self.worker.get_queue(class).demand.estimate_threads(now)
+    }
+
     /// Notes the total of the bytes that this node has exchanged with its peers.
     pub fn record_traffic(&mut self, transferred_bytes: u64) {
         self.prober.record_traffic(transferred_bytes);
@@ -368,6 +373,9 @@ impl Scheduler {
             return;
         };
         entry.insert(None);
+        let cpu_seconds = self.context.costs.estimate_query_seconds((&*submission.graph).into());
+        let queue = &mut self.worker.get_queues()[submission.header.priority.class as usize];
+        queue.demand.record_query(self.context.now, Some(cpu_seconds));
         self.context.call_ledger(Request::Accept(submission.clone()));
         // Execution overlaps with the write, unless another node's plan may win the same ID.
         if !submission.is_keyed {
@@ -411,7 +419,7 @@ impl Scheduler {
     }
 
     fn handle_node_lost(&mut self, node_id: NodeId) {
-        self.context.speeds.forget_node(node_id);
+        self.context.loads.forget_node(node_id);
         self.prober.handle_node_lost(self.context.now, node_id);
         self.worker.handle_node_lost(&mut self.context, node_id);
         for driver in self.drivers.values_mut() {
@@ -434,7 +442,8 @@ impl Scheduler {
         }
     }
 
-    fn handle_message(&mut self, from: NodeId, Message(subject): Message) {
+    fn handle_message(&mut self, from: NodeId, Message { subject, load }: Message) {
+        self.context.loads.record_load(self.context.now, from, load);
         let is_available = self.is_available();
         let context = &mut self.context;
         let (query_id, body) = match subject {
@@ -797,7 +806,10 @@ mod tests {
             Event::LedgerResponded(LedgerResponse(response))
         };
 
-        let message = Message(Subject::Query(query_id, ToWatcher::HandOff.into()));
+        let message = Message {
+            subject: Subject::Query(query_id, ToWatcher::HandOff.into()),
+            load: Default::default(),
+        };
         apply_event(start, Event::MessageReceived { from: NodeId(2), message });
         apply_event(later, Event::OutcomeRequested(query_id));
 

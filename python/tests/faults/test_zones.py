@@ -133,3 +133,5 @@ def test_class_runs_on_its_pool_or_on_the_others_while_that_is_empty(binary_dire
         for node in cluster.nodes:
             assert find_participants(node, "dashboard") == {dashboard["id"]}
             assert find_participants(node, "analyst") == {analyst["id"]}
+        demand = 'shoal_demand_threads{class="analyst"}'
+        wait_until(lambda: get_metric(analyst, demand) > 0)

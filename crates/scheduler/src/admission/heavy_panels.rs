@@ -7,22 +7,21 @@ use std::time::{Duration, Instant};
 
 use shoal_core::{Error, ErrorKind, Result};
 
+use super::demand::DecayingSum;
 use super::late_shapes::{LateShapes, MAX_LATE_COUNT};
 
 /// A query is heavy if it costs more than this share of the latency limit.
 const HEAVY_QUERY_SHARE: f64 = 0.2;
-/// More light queries than this within about [`ARRIVAL_TIME_CONSTANT`] are several dashboards'.
+/// More light queries than this within about 10 s are several dashboards'.
 const MAX_UNSHARED_COUNT: f64 = 16.0;
 /// The rest is for planning and for the reply, which a worker does not see.
 const LATE_SHARE_OF_OBJECTIVE: f64 = 0.97;
 const MIN_LATENCY_RATIO: f64 = 1.5;
-const ARRIVAL_TIME_CONSTANT: Duration = Duration::from_secs(10);
 
 pub(super) struct HeavyPanelLimit {
     limit_seconds: f64,
     objective_seconds: f64,
-    /// The decaying number of light queries, and the arrival of the last.
-    light_arrivals: Option<(f64, Instant)>,
+    light_arrivals: DecayingSum,
     late_shapes: LateShapes,
 }
 
@@ -38,7 +37,7 @@ impl HeavyPanelLimit {
         Self {
             limit_seconds,
             objective_seconds,
-            light_arrivals: None,
+            light_arrivals: DecayingSum::default(),
             late_shapes: LateShapes::default(),
         }
     }
@@ -57,7 +56,7 @@ impl HeavyPanelLimit {
     pub(super) fn record_arrival(&mut self, now: Instant, total_seconds: f64) {
         self.late_shapes.record_arrival(now);
         if !self.is_heavy(total_seconds) {
-            self.light_arrivals = Some((self.count_light_queries(now) + 1.0, now));
+            self.light_arrivals.add_term(now, 1.0);
         }
     }
 
@@ -96,12 +95,6 @@ impl HeavyPanelLimit {
     }
 
     fn is_limited(&self, now: Instant, total_seconds: f64) -> bool {
-        self.is_heavy(total_seconds) && self.count_light_queries(now) > MAX_UNSHARED_COUNT
-    }
-
-    fn count_light_queries(&self, now: Instant) -> f64 {
-        self.light_arrivals.map_or(0.0, |(count, time)| {
-            count * (-(now - time).div_duration_f64(ARRIVAL_TIME_CONSTANT)).exp()
-        })
+        self.is_heavy(total_seconds) && self.light_arrivals.get_value(now) > MAX_UNSHARED_COUNT
     }
 }

@@ -4,6 +4,7 @@
 //! and again when it finishes. So each node knows the group's backlog, and decides alone.
 
 mod corrections;
+mod demand;
 mod heavy_panels;
 mod late_shapes;
 mod queue;
@@ -49,10 +50,14 @@ pub(crate) fn check_admission(
         if let Some((work, seconds)) = work.zip(seconds) {
             result = queue.check_heavy_panel(context, work, seconds);
         }
+        let is_starved = work.is_some_and(|work| queue.is_starved(context, work.shape, seconds));
+        let seconds = if is_starved { Some(0.0) } else { seconds };
         result = result
             .and_then(|()| queue.check_room(context, derive_user_key(&request.user), seconds));
     }
     result.inspect_err(|_| {
+        let cpu_seconds = work.map(|work| context.costs.estimate_query_seconds(work));
+        queues[request.class as usize].demand.record_query(context.now, cpu_seconds);
         let class = request.class.get_name();
         metrics::counter!("shoal_queries_refused_total", "class" => class).increment(1);
     })

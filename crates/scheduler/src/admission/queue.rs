@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use shoal_core::{Error, ErrorKind, NodeId, Priority, QueryId, Result, UserKey, WorkloadClass};
 
 use super::corrections::{Corrections, MAX_CORRECTION, MIN_CORRECTION};
+use super::demand::{ARRIVAL_TIME_CONSTANT, Demand};
 use super::heavy_panels::{HeavyBacklog, HeavyPanelLimit};
 use crate::context::Context;
 use crate::costs::{Work, compute_yield_seconds};
@@ -44,10 +45,13 @@ pub(crate) struct QueryQueue {
     entries: BTreeMap<QueryId, Entry>,
     /// The number of queries that this node is planning.
     pub(crate) planning_count: usize,
+    pub(crate) demand: Demand,
     corrections: Corrections,
     heavy_panels: HeavyPanelLimit,
     /// The share of the threads that the other class is expected to use.
     competing_share: f64,
+    /// When the latest query of each recent shape was admitted.
+    admitted_shapes: BTreeMap<u64, Instant>,
     refused_at: Option<Instant>,
     finished_at: Instant,
 }
@@ -104,9 +108,11 @@ impl QueryQueue {
             max_latency_seconds,
             entries: BTreeMap::new(),
             planning_count: 0,
+            demand: Demand::default(),
             corrections: Corrections::new(max_latency_seconds),
             heavy_panels: HeavyPanelLimit::new(max_latency_seconds, objective_seconds),
             competing_share: 0.0,
+            admitted_shapes: BTreeMap::new(),
             refused_at: None,
             finished_at: context.now,
         }
@@ -138,6 +144,9 @@ impl QueryQueue {
             self.measure_backlog(context, entry.estimate_total_seconds(context)).seconds;
         self.heavy_panels.record_arrival(now, entry.estimate_total_seconds(context));
         self.entries.insert(id, entry);
+        if self.admitted_shapes.insert(label.work.shape, now).is_none() {
+            self.admitted_shapes.retain(|_, time| now < *time + ARRIVAL_TIME_CONSTANT);
+        }
     }
 
     /// `service` is a compute time divided by this node's thread count.
@@ -210,6 +219,24 @@ impl QueryQueue {
         self.refused_at.is_some_and(|time| {
             (now - time).as_secs_f64() < OVERLOAD_LIFETIME * self.max_latency_seconds
         })
+    }
+
+    /// Returns whether a query should be judged like the lightest, because its shape has long had no
+    /// turn. Lighter queries keep an overloaded queue too full for a heavy one.
+    pub(super) fn is_starved(
+        &self,
+        context: &Context,
+        shape: u64,
+        own_seconds: Option<f64>,
+    ) -> bool {
+        self.class == WorkloadClass::Dashboard
+            && self.is_overloaded(context.now)
+            && own_seconds < Some(self.max_latency_seconds / 2.0)
+            && context.costs.find_nanos_per_byte(shape).is_some()
+            && self
+                .admitted_shapes
+                .get(&shape)
+                .is_none_or(|&time| context.now >= time + ARRIVAL_TIME_CONSTANT)
     }
 
     /// Returns whether queries are being refused, or a backlog has just made one nearly late.

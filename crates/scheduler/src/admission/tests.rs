@@ -183,3 +183,21 @@ fn analysts_whose_queries_seem_free_leave_room_for_others() {
     let counts = ["maria", "omar", "wei"].map(|it| node.fill_queue(WorkloadClass::Analyst, it, 0));
     assert_eq!(counts, [512, 384, 288]);
 }
+
+#[test]
+fn heavy_shape_gets_a_turn_in_a_queue_that_light_ones_keep_full() {
+    let mut node = TestNode::new();
+    let work = Work { shape: 1, input_bytes: 400, ..Work::default() };
+    let report = CostReport { query: (work, Duration::from_millis(400)), stages: Vec::new() };
+    (0..100).for_each(|_| node.context.costs.record_report(&report));
+    node.fill_dashboard_queue(20);
+    let TestNode { context, queues, .. } = &mut node;
+    queues[0].finish_query(context, QueryId(0));
+
+    let request = AdmissionRequest { class: WorkloadClass::Dashboard, user: String::new() };
+    assert!(check_admission(context, queues, &request, Some(work)).is_ok());
+    let label = QueryLabel { work, ..create_label(request.class, 0, 0) };
+    queues[0].add_query(context, QueryId(0), label, context.node_id);
+    queues[0].finish_query(context, QueryId(0));
+    assert!(check_admission(context, queues, &request, Some(work)).is_err());
+}

@@ -28,8 +28,8 @@ use crate::Mechanism;
 use crate::context::Context;
 use crate::costs::Work;
 use crate::lease_table::{Batch, Lease, LeaseTable};
+use crate::loads::Slowdowns;
 use crate::peers::Group;
-use crate::speeds::Slowdowns;
 
 /// Below this, the fixed cost of a batch outweighs spreading tasks over more threads.
 const MIN_BATCH_TIME: Duration = Duration::from_millis(5);
@@ -95,7 +95,7 @@ impl Policy {
         Self {
             class,
             group,
-            slowdowns: context.speeds.compare_nodes(compared),
+            slowdowns: context.loads.compare_nodes(compared),
             stages: stages.collect(),
             exhausted_workers: BTreeSet::new(),
             late_workers: BTreeSet::new(),
@@ -255,7 +255,7 @@ impl Policy {
         let is_warm = self.class == WorkloadClass::Dashboard && context.peers.is_warm(node_id);
         match replicas.get_pair(task) {
             [primary, _] if primary == node_id => is_warm || !self.is_group_warm,
-            [_, secondary] if secondary == node_id => is_warm,
+            [_, secondary] if secondary == node_id => is_warm || replicas.is_spread(task),
             _ => self.is_out_of_group(node_id),
         }
     }

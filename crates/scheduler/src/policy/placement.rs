@@ -1,5 +1,6 @@
 //! Queues each task at a preferred node. That is only a preference: nothing runs until a node claims.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 use std::time::{Duration, Instant};
@@ -27,6 +28,10 @@ const MAX_DASHBOARD_TASKS_PER_THREAD: u64 = 32;
 /// A node that drives many queries has more than its share of the clients, so it sends each further
 /// this many to another group.
 const QUERIES_PER_GROUP: usize = 8;
+
+/// A smaller difference between two backlogs moves no task unless it is hot: a query overtakes a part
+/// of any backlog, and stealing evens out the rest.
+const BACKLOG_TOLERANCE_SECONDS: f64 = 0.25;
 
 /// A task's node, and whether that is in the sibling group.
 type Target = (NodeId, bool);
@@ -90,12 +95,20 @@ impl Policy {
             Tasks::Scan(scan_tasks) => {
                 let replicas = self.stages[index].replicas.take().unwrap_or_else(|| {
                     let is_balanced = context.options.is_enabled(Mechanism::Balancing);
-                    let replicas = ScanReplicas::new(
-                        context.peers.get_members(self.group),
-                        &mut context.peers.get_replica_table(self.group),
-                        scan_tasks,
-                        is_balanced,
-                    );
+                    let mut replica_table = context.peers.get_replica_table(self.group);
+                    let members = context.peers.get_members(self.group);
+                    let mut replicas =
+                        ScanReplicas::new(members, &mut replica_table, scan_tasks, is_balanced);
+                    if is_balanced && self.class == WorkloadClass::Dashboard {
+                        replicas.spread_hot_tasks(&mut replica_table, scan_tasks, |node_id| {
+                            let backlog =
+                                context.loads.estimate_backlog(context.now, node_id, self.class);
+                            (
+                                Reverse(self.rate_node(context, node_id)),
+                                (backlog / self.get_max_batch_time().as_secs_f64()) as u64,
+                            )
+                        });
+                    }
                     self.stages[index].queues.costs = scan_tasks.iter().map(measure_task).collect();
                     receivers.extend(tasks.iter().map(|&task| replicas.get_pair(task)[0]));
                     replicas
@@ -111,7 +124,7 @@ impl Policy {
                 });
                 let mut targets: Vec<_> = targets.collect();
                 self.stages[index].replicas = Some(replicas);
-                self.unload_slower_nodes(context, index, tasks, &mut targets);
+                self.choose_earlier_replicas(context, index, tasks, &mut targets);
                 targets
             }
             Tasks::Buckets(_) => {
@@ -125,9 +138,9 @@ impl Policy {
         receivers
     }
 
-    /// Moves tasks from the slower nodes to other replicas that have them cached, while those would
-    /// finish earlier.
-    fn unload_slower_nodes(
+    /// Moves each task to its other replica if that has it cached and would finish it earlier, by the
+    /// backlogs and the speeds of the two.
+    fn choose_earlier_replicas(
         &self,
         context: &Context,
         index: usize,
@@ -136,25 +149,34 @@ impl Policy {
     ) {
         let stage = &self.stages[index];
         let Some(replicas) = &stage.replicas else { return };
+        if !context.options.is_enabled(Mechanism::Balancing) {
+            return;
+        }
         let mut loads = BTreeMap::<_, u64>::new();
         for (&task, &(node_id, _)) in zip(tasks, &*targets) {
             *loads.entry(node_id).or_default() += stage.queues.costs[task as usize];
         }
         for (&task, target) in zip(tasks, targets) {
             let (from, cost) = (target.0, stage.queues.costs[task as usize]);
-            let is_faster = |&to: &NodeId| {
-                self.slowdowns.get_factor(to) < self.slowdowns.get_factor(from)
+            let is_candidate = |&to: &NodeId| {
+                to != from
                     && self.rate_node(context, to) == Suitability::Ready
                     && self.is_cached(context, index, task, to)
             };
-            let Some(to) = replicas.get_pair(task).into_iter().find(is_faster) else { continue };
+            let Some(to) = replicas.get_pair(task).into_iter().find(is_candidate) else { continue };
             let estimate_finish = |node_id, load: u64| {
                 let thread_cost = load / u64::from(context.peers.get_thread_count(node_id));
                 let time = stage.estimator.estimate_compute_time(thread_cost.max(cost));
-                time.mul_f64(self.slowdowns.get_factor(node_id))
+                time.as_secs_f64() * self.slowdowns.get_factor(node_id)
             };
             let (from_load, to_load) = (loads[&from], loads.get(&to).unwrap_or(&0) + cost);
-            if estimate_finish(to, to_load) + MIN_BATCH_TIME < estimate_finish(from, from_load) {
+            let [from_backlog, to_backlog] =
+                [from, to].map(|it| context.loads.estimate_backlog(context.now, it, self.class));
+            let tolerance = if replicas.is_spread(task) { 0.0 } else { BACKLOG_TOLERANCE_SECONDS };
+            let lead = from_backlog - to_backlog;
+            let gain = estimate_finish(from, from_load) - estimate_finish(to, to_load) + lead
+                - lead.clamp(-tolerance, tolerance);
+            if gain > MIN_BATCH_TIME.as_secs_f64() {
                 loads.extend([(from, from_load - cost), (to, to_load)]);
                 *target = (to, false);
             }
@@ -286,10 +308,23 @@ impl Policy {
             width + self.exhausted_workers.len() + self.late_workers.len() + excluded.iter().len(),
         );
         nodes.retain(is_usable);
-        nodes.sort_by_key(|&id| {
-            (self.late_workers.contains(&id), self.slowdowns.get_factor(id) > 1.0)
+        let estimate_backlog = |id| context.loads.estimate_backlog(context.now, id, self.class);
+
+        let total_seconds = stage.estimator.estimate_compute_time(total_cost).as_secs_f64();
+        // Nodes that would finish within one batch of each other keep their order, or all drivers
+        // would choose the same one.
+        let share_seconds = total_seconds
+            / buckets.len().min(width * context.peers.get_thread_count(driver) as usize) as f64;
+        nodes.sort_by_cached_key(|&id| {
+            let seconds =
+                estimate_backlog(id) + share_seconds * (self.slowdowns.get_factor(id) - 1.0);
+            (
+                self.late_workers.contains(&id),
+                (seconds / self.get_max_batch_time().as_secs_f64()) as u64,
+            )
         });
         nodes.truncate(width);
+
         let add_speed = |total: &mut f64, &id: &NodeId| {
             *total += f64::from(context.peers.get_thread_count(id)) / self.slowdowns.get_factor(id);
             Some(*total)

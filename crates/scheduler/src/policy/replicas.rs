@@ -4,6 +4,9 @@
 //! and in different zones if the group has several. So every driver uses the same two nodes for a
 //! file range, and only those need to cache it.
 
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
 use shoal_core::{NodeId, ScanTask, TaskIndex};
 
 use crate::Peer;
@@ -22,6 +25,9 @@ const LOAD_TOLERANCE_BYTES: u64 = 256 << 10;
 /// able to pass others on.
 const BALANCING_PASS_COUNT: usize = 7;
 
+/// The weight of a scan in the measure of hot data halves after this many others.
+const HALF_LIFE_SCAN_COUNT: u64 = 1024;
+
 /// How suitable a node is for the tasks that it is a replica of. The greater is preferred.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Suitability {
@@ -35,18 +41,50 @@ pub(super) enum Suitability {
 
 /// The two replicas of each slot, as indexes of one list of members. A slot is scored on its first
 /// use, so placing a task takes constant time until the membership changes.
-pub(crate) struct ReplicaTable(Vec<Option<[u32; 2]>>);
+pub(crate) struct ReplicaTable {
+    pairs: Vec<Option<[u32; 2]>>,
+    /// The bytes of each slot that this node's recent dashboards have scanned.
+    scanned_bytes: Vec<u64>,
+    total_bytes: u64,
+    scan_count: u64,
+}
 
 impl Default for ReplicaTable {
     fn default() -> Self {
-        Self(vec![None; SLOT_COUNT as usize])
+        let slot_count = SLOT_COUNT as usize;
+        Self {
+            pairs: vec![None; slot_count],
+            scanned_bytes: vec![0; slot_count],
+            total_bytes: 0,
+            scan_count: 0,
+        }
     }
 }
 
 impl ReplicaTable {
+    fn record_scan(&mut self, tasks: &[ScanTask]) {
+        self.scan_count += 1;
+        if self.scan_count.is_multiple_of(HALF_LIFE_SCAN_COUNT) {
+            self.scanned_bytes.iter_mut().for_each(|bytes| *bytes /= 2);
+            self.total_bytes /= 2;
+        }
+        for task in tasks {
+            self.scanned_bytes[(task.locality_key % SLOT_COUNT) as usize] += measure_task(task);
+            self.total_bytes += measure_task(task);
+        }
+    }
+
+    /// Returns how many nodes must share a task for it to take at most a quarter of the load of each.
+    fn count_replicas(&self, task: &ScanTask, member_count: usize) -> usize {
+        let bytes = self.scanned_bytes[(task.locality_key % SLOT_COUNT) as usize];
+        // One scan does not make a task hot.
+        let share = bytes.saturating_sub(measure_task(task)) as f64 / self.total_bytes as f64;
+        (4.0 * share * member_count as f64) as usize
+    }
+
     fn find_pair(&mut self, members: &[Peer], locality_key: u64) -> [usize; 2] {
         let score_slot = || find_top_two(members, derive_slot_key(locality_key));
-        let pair = self.0[(locality_key % SLOT_COUNT) as usize].get_or_insert_with(score_slot);
+        let pair = self.pairs[(locality_key % SLOT_COUNT) as usize].get_or_insert_with(score_slot);
         pair.map(|index| index as usize)
     }
 }
@@ -59,6 +97,8 @@ pub(super) struct ScanReplicas {
     /// The tasks and their costs, smallest first, so that what overflows is small and much the same
     /// in each query. It is empty if balancing is off.
     balancing_order: Vec<(usize, u64)>,
+    /// See [`Self::spread_hot_tasks`].
+    spread_tasks: BTreeSet<TaskIndex>,
 }
 
 impl ScanReplicas {
@@ -73,9 +113,42 @@ impl ScanReplicas {
         let mut balancing_order: Vec<_> =
             tasks.iter().map(measure_task).enumerate().filter(|_| is_balanced).collect();
         balancing_order.sort_unstable_by_key(|&(index, cost)| (cost, tasks[index].locality_key));
-        let replicas = Self { members: members.to_vec(), pairs: Vec::new(), balancing_order };
+        let replicas = Self { members: members.to_vec(), balancing_order, ..Self::default() };
         replicas.balance_loads(&mut pairs, &vec![Suitability::Ready; members.len()]);
         Self { pairs, ..replicas }
+    }
+
+    /// A hot task has more replicas, which are the next by rendezvous hash. The one with the least
+    /// `rank_node` becomes its second replica in this query, if that is less than its first replica's.
+    pub(super) fn spread_hot_tasks<Rank: Ord>(
+        &mut self,
+        table: &mut ReplicaTable,
+        tasks: &[ScanTask],
+        rank_node: impl Fn(NodeId) -> Rank,
+    ) {
+        table.record_scan(tasks);
+        for ((task_index, task), [first, second]) in (0..).zip(tasks).zip(&mut self.pairs) {
+            let replica_count = table.count_replicas(task, self.members.len());
+            if replica_count < 2 {
+                continue;
+            }
+            let key = derive_slot_key(task.locality_key);
+            let mut indexes = Vec::from_iter(0..self.members.len());
+            indexes.sort_by_key(|&index| Reverse(compute_score(&self.members[index], key)));
+            let get_rank = |index: &usize| rank_node(self.members[*index].id);
+            let candidates = [*second].into_iter().chain(indexes.into_iter().take(replica_count));
+            if let Some(best) = candidates.min_by_key(get_rank)
+                && get_rank(&best) < get_rank(first)
+            {
+                *second = best;
+                self.spread_tasks.insert(task_index);
+            }
+        }
+    }
+
+    /// Returns whether the second replica of `task` should run it even if it must read it first.
+    pub(super) fn is_spread(&self, task: TaskIndex) -> bool {
+        self.spread_tasks.contains(&task)
     }
 
     /// Returns the first and the second replica of `task`. They are equal in a cluster of one node.

@@ -108,6 +108,10 @@ impl Worker {
         !self.attempts.is_empty()
     }
 
+    pub(crate) fn get_queue(&self, class: WorkloadClass) -> &QueryQueue {
+        &self.queues[class as usize]
+    }
+
     pub(crate) fn get_queues(&mut self) -> &mut QueryQueues {
         &mut self.queues
     }
@@ -282,7 +286,7 @@ impl Worker {
         self.has_changed = true;
         if let Ok(finished) = &result {
             self.record_service(attempt.query_id, finished.summary.compute_time);
-            context.speeds.record_batch(attempt.estimated_time, finished.summary.compute_time);
+            context.loads.record_batch(attempt.estimated_time, finished.summary.compute_time);
         }
         let has_standing_claim = result.is_ok() && context.peers.is_eligible(context.node_id);
         let report = ToDriver::Report { attempt_id, result, has_standing_claim };
@@ -356,8 +360,9 @@ impl Worker {
         if !std::mem::take(&mut self.has_changed) {
             return;
         }
+        let mut occupancy = self.measure_occupancy(context);
+        self.publish_backlogs(context, &occupancy);
         if self.offers.values().any(|open| open.pending_claim.is_none()) {
-            let mut occupancy = self.measure_occupancy(context);
             for class in [WorkloadClass::Dashboard, WorkloadClass::Analyst] {
                 for kind in [OfferKind::Preferred, OfferKind::IfIdle] {
                     self.send_claims(context, &mut occupancy, class, kind);
@@ -367,6 +372,18 @@ impl Worker {
         }
         self.unanswered_offers.clear();
         self.next_timeout = self.compute_timeout(context.now);
+    }
+
+    fn publish_backlogs(&self, context: &mut Context, occupancy: &[Occupancy]) {
+        let slowdown = context.loads.get_local_load().slowdown;
+        let offered =
+            self.offers.values().map(|it| (it.rank.class, it.offer.compute_time.mul_f32(slowdown)));
+        let times = offered.chain(occupancy.iter().map(|it| (it.rank.class, it.remaining_time)));
+        context.loads.local_backlogs = WorkloadClass::ALL.map(|class| {
+            let preceding = times.clone().filter(|&(other, _)| other <= class);
+            preceding.map(|(_, time)| time.as_secs_f32()).sum::<f32>()
+                / self.thread_count.max(1) as f32
+        });
     }
 
     fn send_claims(
@@ -414,7 +431,6 @@ impl Worker {
                 backlog: sum_remaining_times(occupancy, rank) / self.thread_count.max(1),
                 known_stages: self.queries[&key.query_id].fragments.keys().copied().collect(),
                 is_warm: context.peers.is_warm(context.node_id),
-                slowdown: context.speeds.get_local_slowdown(),
             };
             context.send(key.driver, key.query_id, ToDriver::Claim(claim));
             let claim = PendingClaim { batch_count, sent_at: context.now };

@@ -73,7 +73,7 @@ impl Attempt {
         let now = context.now;
         let served_time =
             if self.is_tracked(rank.class) { self.served_time } else { now - self.started_at };
-        let total_time = self.estimated_time.mul_f32(context.speeds.get_local_slowdown());
+        let total_time = self.estimated_time.mul_f32(context.loads.get_local_load().slowdown);
         Occupancy {
             rank,
             batch_count: 1,

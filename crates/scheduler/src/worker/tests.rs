@@ -44,7 +44,10 @@ impl Fixture {
         loop {
             self.worker.answer_offers(&mut self.context);
             let Some(action) = self.context.actions.pop_front() else { return };
-            let Action::Send { message: Message(Subject::Query(query_id, body)), .. } = action
+            let Action::Send {
+                message: Message { subject: Subject::Query(query_id, body), .. },
+                ..
+            } = action
             else {
                 continue;
             };

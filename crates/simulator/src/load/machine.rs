@@ -56,7 +56,11 @@ impl Machine {
     pub(super) fn new(node: Node, options: &LoadOptions) -> Self {
         let capacity_bytes = options.cache_megabytes * 1_000_000 * u64::from(options.threads);
         Self {
-            base_slowdown: if node.machine % 5 == 4 { options.speed_ratio } else { 1.0 },
+            base_slowdown: if (node.machine + 1).is_multiple_of(options.slower_every) {
+                options.speed_ratio
+            } else {
+                1.0
+            },
             node,
             slow_kind: None,
             zone_fault: None,

@@ -80,9 +80,12 @@ pub struct LoadOptions {
     /// How many times slower a slow CPU is
     #[arg(long, default_value_t = 10.0)]
     pub slowdown: f64,
-    /// How many times slower every fifth machine is, at all times
+    /// How many times slower some machines are, at all times
     #[arg(long, default_value_t = 1.0)]
     pub speed_ratio: f64,
+    /// One machine in this many is one of those
+    #[arg(long, default_value_t = 5)]
+    pub slower_every: usize,
     /// The seconds between two kills of a node, which is then replaced
     #[arg(long)]
     pub kill_every: Option<u64>,
@@ -103,6 +106,8 @@ pub enum WorkloadKind {
     Mixed,
     /// Single queries over random days, whose few large tasks take up to 0.4 s each, and analysts
     LargeFiles,
+    /// Single queries of one file each, which is drawn from 200 by a Zipf distribution
+    HotFiles,
 }
 
 /// The resource of a node that is slow.

@@ -26,6 +26,8 @@ pub struct LoadReport {
     pub(super) cross_zone_bytes: u64,
     /// The time from the start of the measurement until the last node found itself isolated.
     pub(super) last_withdrawal_after: Duration,
+    /// The sum of the nodes' estimates when the arrivals ended, as a share of all threads.
+    pub(super) demand: f64,
     pub(super) failed_count: usize,
     /// The warm compute time of the queries that finished before the arrivals ended.
     pub(super) useful_time: Duration,
@@ -75,7 +77,8 @@ impl fmt::Display for LoadReport {
             "p50_ms={} p99_ms={} light_p99_ms={} analyst_p99_ms={} refused_percent={:.1} failed={} \
              goodput_percent={:.0} cpu_percent={:.1} missed_gigabytes={:.1} messages_per_query={} \
              slow_verdicts={} false_verdicts={} ordinary_p99_ms={} ordinary_refused={} heavy_refused={} \
-             last_refusal_ms={} worst_template_refused_percent={:.0} cross_zone_percent={:.1} last_withdrawal_ms={}",
+             last_refusal_ms={} worst_template_refused_percent={:.0} cross_zone_percent={:.1} last_withdrawal_ms={} \
+             demand_percent={:.0}",
             find_percentile(&self.dashboard_latencies, 50).as_millis(),
             self.compute_dashboard_p99().as_millis(),
             find_percentile(&self.light_latencies, 99).as_millis(),
@@ -95,6 +98,7 @@ impl fmt::Display for LoadReport {
             100.0 * self.compute_worst_refused_share(),
             100.0 * self.compute_cross_zone_share(),
             self.last_withdrawal_after.as_millis(),
+            100.0 * self.demand,
         )
     }
 }

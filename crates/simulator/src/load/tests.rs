@@ -106,3 +106,18 @@ fn large_cluster_keeps_its_traffic_within_zones() {
     );
     assert!(report.compute_cross_zone_share() < 0.1, "{report}");
 }
+
+#[test]
+fn hot_file_gets_enough_replicas() {
+    let report = run_arguments(
+        "--workload hot-files --nodes 24 --threads 1 --load 0.65 --warm-up 30 --duration 10",
+    );
+    assert_eq!(report.refused_dashboard_count, 0, "{report}");
+    assert!(report.compute_dashboard_p99() < OBJECTIVE / 2, "{report}");
+}
+
+#[test]
+fn demand_includes_the_refused_work() {
+    let report = run_arguments("--workload uniform --nodes 3 --warm-up 10 --duration 30 --load 2");
+    assert!(report.compute_goodput() < 1.0 && (1.8..3.0).contains(&report.demand), "{report}");
+}

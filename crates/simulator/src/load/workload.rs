@@ -106,6 +106,9 @@ impl Workload {
 
     /// Returns the panels of one dashboard, and sometimes an analyst's query.
     pub(super) fn draw_refresh(&mut self, now: Time, cost_factor: f64) -> Vec<PlannedQuery> {
+        if self.kind == WorkloadKind::HotFiles {
+            return vec![self.draw_hot_file_query(cost_factor)];
+        }
         if self.kind == WorkloadKind::LargeFiles {
             let query = self.draw_large_file_query(cost_factor);
             let heavy_seconds =
@@ -160,6 +163,22 @@ impl Workload {
         }
         builder.add_consumer(create_model(4.0, 0.0, 1));
         builder.finish_query(class, self.draw_user(class), has_large_shuffle)
+    }
+
+    fn draw_hot_file_query(&mut self, cost_factor: f64) -> PlannedQuery {
+        let index = 200_f64.powf(self.random.random()) as u64;
+        let file =
+            FileRange { key: xxh3_64_with_seed(&index.to_le_bytes(), 0), size_bytes: 40_000_000 };
+        let model = StageModel {
+            nanos_per_byte: 2.5,
+            selectivity: 0.0,
+            fixed_output_bytes: 4000,
+            bucket_count: 1,
+        };
+        let mut builder = GraphBuilder { cost_factor, ..GraphBuilder::default() };
+        builder.add_scan(model, [file].into_iter());
+        builder.add_consumer(model);
+        builder.finish_query(WorkloadClass::Dashboard, "dashboard".to_owned(), false)
     }
 
     fn draw_query(

@@ -38,6 +38,7 @@ pub(super) enum Occurrence {
     Node(NodeId, Box<NodeStep>),
     Refresh,
     StartMeasurement,
+    MeasureDemand,
     MoveSlowSet,
     KillNode,
     AnnounceMembers,
@@ -100,6 +101,7 @@ impl LoadWorld {
         self.schedule_after(Duration::ZERO, Occurrence::Refresh);
         self.schedule_after(self.get_measured_period().start, Occurrence::StartMeasurement);
         let end = self.get_measured_period().end;
+        self.schedule_after(end - NETWORK_LATENCY, Occurrence::MeasureDemand);
         let mut cpu_time = Duration::ZERO;
         while let Some(occurrence) = self.timeline.advance()
             && self.get_now() < if self.clients.is_empty() { end } else { end + DRAIN_PERIOD }
@@ -112,6 +114,7 @@ impl LoadWorld {
                 _ if self.get_now() >= end => {}
                 Occurrence::Refresh => self.refresh_dashboard(),
                 Occurrence::StartMeasurement => self.start_measurement(),
+                Occurrence::MeasureDemand => self.measure_demand(),
                 Occurrence::MoveSlowSet => self.move_slow_set(),
                 Occurrence::KillNode => self.kill_node(),
                 Occurrence::AnnounceMembers => self.announce_members(),
@@ -194,6 +197,16 @@ impl LoadWorld {
         if let Some(seconds) = self.options.kill_every {
             self.schedule_after(Duration::from_secs(seconds) / 2, Occurrence::KillNode);
         }
+    }
+
+    fn measure_demand(&mut self) {
+        let estimates = self.machines.values().flat_map(|it| {
+            WorkloadClass::ALL.map(|class| {
+                it.node.scheduler.estimate_demand(it.node.read_clock(self.get_now()), class)
+            })
+        });
+        self.report.demand =
+            estimates.sum::<f64>() / (self.options.nodes as f64 * f64::from(self.options.threads));
     }
 
     fn move_slow_set(&mut self) {

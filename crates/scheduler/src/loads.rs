@@ -1,12 +1,13 @@
-//! How long each node takes for its batches, as a multiple of their estimates.
+//! The speed and the backlog of each node, which every message carries.
 //!
 //! Machines differ, and share their cores with other processes. With equal shares, a node of half
 //! the speed would be saturated, and delay every query, while the others are half idle.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use shoal_core::NodeId;
+use serde::{Deserialize, Serialize};
+use shoal_core::{NodeId, WorkloadClass};
 
 use crate::Peer;
 use crate::window::find_median;
@@ -20,18 +21,28 @@ const SAMPLE_WEIGHT: f32 = 0.01;
 /// A smaller difference from the median node may be noise, and is not worth moving tasks for.
 const MIN_SLOWDOWN: f32 = 1.2;
 
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Load {
+    /// The time that the node's batches take, as a multiple of their estimates.
+    pub(crate) slowdown: f32,
+    /// For each class, the seconds of work for each thread that precede a new query's.
+    backlogs: [f32; 2],
+}
+
 #[derive(Default)]
-pub(crate) struct Speeds {
+pub(crate) struct Loads {
+    /// See [`Load::backlogs`].
+    pub(crate) local_backlogs: [f32; 2],
     /// A moving average of logarithms.
     local_log_slowdown: f32,
-    /// From each node's latest claim.
-    slowdowns: BTreeMap<NodeId, f32>,
+    /// From each node's latest message, with its arrival.
+    loads: BTreeMap<NodeId, (Load, Instant)>,
 }
 
 /// The nodes of a group that are slower than its median one.
 pub(crate) struct Slowdowns(BTreeMap<NodeId, f64>);
 
-impl Speeds {
+impl Loads {
     /// Records a batch that this node ran.
     pub(crate) fn record_batch(&mut self, estimated_time: Duration, compute_time: Duration) {
         if estimated_time >= MIN_SAMPLE_TIME {
@@ -41,22 +52,34 @@ impl Speeds {
         }
     }
 
-    pub(crate) fn get_local_slowdown(&self) -> f32 {
-        self.local_log_slowdown.exp()
+    pub(crate) fn get_local_load(&self) -> Load {
+        Load { slowdown: self.local_log_slowdown.exp(), backlogs: self.local_backlogs }
     }
 
-    pub(crate) fn record_slowdown(&mut self, node_id: NodeId, slowdown: f32) {
-        if (MAX_SAMPLE_RATIO.recip()..=MAX_SAMPLE_RATIO).contains(&slowdown) {
-            self.slowdowns.insert(node_id, slowdown);
+    pub(crate) fn record_load(&mut self, now: Instant, node_id: NodeId, load: Load) {
+        if (MAX_SAMPLE_RATIO.recip()..=MAX_SAMPLE_RATIO).contains(&load.slowdown) {
+            self.loads.insert(node_id, (load, now));
         }
     }
 
+    /// Returns the seconds until the node could start a new query of `class`.
+    pub(crate) fn estimate_backlog(
+        &self,
+        now: Instant,
+        node_id: NodeId,
+        class: WorkloadClass,
+    ) -> f64 {
+        let Some(&(load, reported_at)) = self.loads.get(&node_id) else { return 0.0 };
+        (f64::from(load.backlogs[class as usize]) - (now - reported_at).as_secs_f64()).max(0.0)
+    }
+
     pub(crate) fn forget_node(&mut self, node_id: NodeId) {
-        self.slowdowns.remove(&node_id);
+        self.loads.remove(&node_id);
     }
 
     pub(crate) fn compare_nodes(&self, group: &[Peer]) -> Slowdowns {
-        let known = group.iter().filter_map(|peer| Some((peer.id, *self.slowdowns.get(&peer.id)?)));
+        let known =
+            group.iter().filter_map(|peer| Some((peer.id, self.loads.get(&peer.id)?.0.slowdown)));
         let median = find_median(known.clone().map(|(_, slowdown)| slowdown)).unwrap_or(1.0);
         let slower = known.filter(|&(_, slowdown)| slowdown > MIN_SLOWDOWN * median);
         Slowdowns(slower.map(|(id, slowdown)| (id, f64::from(slowdown / median))).collect())

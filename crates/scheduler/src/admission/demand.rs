@@ -1,0 +1,42 @@
+//! Estimates the compute threads that the queries offered to this node need, refused ones included.
+
+use std::time::{Duration, Instant};
+
+/// Of the rates of arrivals.
+pub(super) const ARRIVAL_TIME_CONSTANT: Duration = Duration::from_secs(10);
+
+/// A sum whose terms decay with [`ARRIVAL_TIME_CONSTANT`].
+#[derive(Default)]
+pub(super) struct DecayingSum(Option<(f64, Instant)>);
+
+impl DecayingSum {
+    pub(super) fn add_term(&mut self, now: Instant, term: f64) {
+        self.0 = Some((self.get_value(now) + term, now));
+    }
+
+    pub(super) fn get_value(&self, now: Instant) -> f64 {
+        self.0.map_or(0.0, |(sum, time)| {
+            sum * (-(now - time).div_duration_f64(ARRIVAL_TIME_CONSTANT)).exp()
+        })
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Demand {
+    cpu_seconds: DecayingSum,
+    query_count: DecayingSum,
+}
+
+impl Demand {
+    /// A query that was refused before planning has no `cpu_seconds`, and counts as an average one.
+    pub(crate) fn record_query(&mut self, now: Instant, cpu_seconds: Option<f64>) {
+        let mean_seconds =
+            self.cpu_seconds.get_value(now) / self.query_count.get_value(now).max(1.0);
+        self.cpu_seconds.add_term(now, cpu_seconds.unwrap_or(mean_seconds));
+        self.query_count.add_term(now, 1.0);
+    }
+
+    pub(crate) fn estimate_threads(&self, now: Instant) -> f64 {
+        self.cpu_seconds.get_value(now) / ARRIVAL_TIME_CONSTANT.as_secs_f64()
+    }
+}
