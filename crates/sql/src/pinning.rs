@@ -29,12 +29,7 @@ pub(crate) async fn pin_tables(
     resolver: &dyn TableResolver,
 ) -> Result<TableSources> {
     let pinner = Pinner { session, create_typer, resolver, view_count: AtomicUsize::new(0) };
-    pinner
-        .pin_query(
-            query,
-            Scope { dialect: Dialect::Postgres, namespace: None, catalog_name: None, depth: 0 },
-        )
-        .await
+    pinner.pin_query(query, Scope::STATEMENT).await
 }
 
 struct Pinner<'a> {
@@ -54,6 +49,18 @@ struct Scope {
     catalog_name: Option<String>,
     /// The number of enclosing views.
     depth: usize,
+    /// Whether the text is a row policy, or a view that one reads.
+    is_policy: bool,
+}
+
+impl Scope {
+    const STATEMENT: Self = Self {
+        dialect: Dialect::Postgres,
+        namespace: None,
+        catalog_name: None,
+        depth: 0,
+        is_policy: false,
+    };
 }
 
 impl Pinner<'_> {
@@ -84,6 +91,12 @@ impl Pinner<'_> {
             }
             match relation {
                 Relation::Table(table) => {
+                    if !scope.is_policy
+                        && let Some(policy) = self.resolver.get_row_policy(&name)
+                    {
+                        let policy_sources = self.pin_policy(&name, &policy).await?;
+                        sources.policies.insert(reference.clone(), (policy, policy_sources));
+                    }
                     sources.table_names.insert(reference.clone(), name);
                     sources.tables.insert(reference, table);
                 }
@@ -99,6 +112,22 @@ impl Pinner<'_> {
         }
         sources.views.extend(try_join_all(views).await?);
         Ok(sources)
+    }
+
+    fn pin_policy<'a>(
+        &'a self,
+        table: &'a TableName,
+        policy: &'a Query,
+    ) -> BoxFuture<'a, Result<TableSources>> {
+        Box::pin(async move {
+            if table.version != TableVersion::Current {
+                let message =
+                    format!("time travel on {table}, which has a row policy, is not supported");
+                return Err(Error::new(ErrorKind::Unsupported, message));
+            }
+            let namespace = Some(table.namespace.clone());
+            self.pin_query(policy, Scope { namespace, is_policy: true, ..Scope::STATEMENT }).await
+        })
     }
 
     fn pin_view<'a>(
@@ -122,6 +151,7 @@ impl Pinner<'_> {
                 namespace: Some(namespace.clone()),
                 catalog_name: definition.default_catalog.clone(),
                 depth: outer.depth + 1,
+                is_policy: outer.is_policy,
             };
             let mut sources = self.pin_query(&body.query, scope).await?;
             let create_binding = Box::pin(self.create_binding(&sources, definition.created_at_ms));

@@ -1,4 +1,4 @@
-"""Answers and error codes that differ from PostgreSQL's. Each test is expected to fail."""
+"""Rare syntax that Shoal refuses. Each test is expected to fail."""
 
 import psycopg
 import pytest
@@ -12,30 +12,11 @@ def node(binary_directory, tmp_path_factory):
         yield nodes.start_node()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q1: PostgreSQL's answer is true")
-@pytest.mark.parametrize(
-    "sql",
-    [
-        "SELECT count(*) BETWEEN 1 AND 999 FROM generate_series(0, 0) a"
-        " JOIN generate_series(1, 1000) b ON a + floor(random() * 2) = b / 2000",
-        "SELECT count(to_json(r) ->> 'b') = 1 FROM"
-        " (SELECT t AS r FROM (SELECT 1 AS a) t UNION ALL SELECT t FROM (SELECT 2 AS b) t) u",
-    ],
-    ids=[
-        "volatile_join_key",
-        "field_names_of_union",
-    ],
-)
-def test_answer_equals_that_of_postgres(node, sql):
-    assert run_query(node, sql) == [(True,)]
-
-
 @pytest.mark.xfail(strict=True, raises=psycopg.Error, reason="PROM-9: valid SQL is refused")
 @pytest.mark.parametrize(
     "sql",
     [
         "SELECT (2, 1) > ALL (SELECT 1, 2)",
-        "SELECT (t).* FROM (SELECT true AS a) t",
         """SELECT substring('abc' SIMILAR 'a#"b#"c' ESCAPE '#') = 'b'""",
         "SELECT '2020-01-01Z'::timestamptz = '2020-01-01 00:00+00'",
         "SELECT a = b FROM (SELECT 1 a) x JOIN (SELECT 1 b) y CROSS JOIN (SELECT 1 c) z ON a = c",
@@ -44,7 +25,6 @@ def test_answer_equals_that_of_postgres(node, sql):
     ],
     ids=[
         "row_comparison_with_all",
-        "wildcard_of_a_row",
         "substring_similar",
         "date_with_z",
         "nested_cross_join",

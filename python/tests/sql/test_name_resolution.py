@@ -23,7 +23,8 @@ def node(binary_directory, tmp_path_factory):
     "clause",
     [
         "WHERE EXISTS (SELECT FROM unnest(stops) stops WHERE city = 'Lyon' AND stops IS NOT NULL)",
-        "WHERE EXISTS (SELECT FROM unnest(stops) stops WHERE (stops)['city'] = 'Lyon')",
+        "WHERE EXISTS (SELECT FROM unnest(stops) stops WHERE stops.city = 'Lyon'"
+        " AND cardinality(stops) = 1)",
         ", unnest(stops) stops WHERE stops.city = 'Lyon' AND cardinality(stops) = 1",
     ],
 )
@@ -34,8 +35,9 @@ def test_column_with_the_alias_of_unnest_does_not_hide_its_fields(node, clause):
 @pytest.mark.parametrize(
     ("subquery", "message"),
     [
-        ("SELECT (SELECT city) FROM trips a, trips b", "Ambiguous"),
-        ("SELECT x FROM trips a, trips b, LATERAL (SELECT city AS x) l", "Ambiguous"),
+        ("SELECT (SELECT city) FROM trips a, trips b", "ambiguous"),
+        ("SELECT x FROM trips a, trips b, LATERAL (SELECT city AS x) l", "ambiguous"),
+        ("SELECT city FROM unnest(stops) s, (SELECT 'Bern' city) b WHERE s = s", "ambiguous"),
         ("SELECT (SELECT t.city) FROM (SELECT 1) t", "does not exist"),
     ],
 )
@@ -151,7 +153,6 @@ def test_subquery_with_a_set_operation_has_the_name_of_its_first_column(node):
         ("SELECT (SELECT city) FROM unnest(stops) s WHERE s IS NOT NULL", "Lyon"),
         ("SELECT x FROM unnest(stops) s, unnest(ARRAY[city]) x WHERE s IS NOT NULL", "Lyon"),
         ("SELECT (SELECT min(city) FROM archive.trips) FROM unnest(stops) s GROUP BY s", "Bern"),
-        ("SELECT (SELECT city) FROM unnest(stops) s, (SELECT 'Bern' city) b WHERE s = s", "Bern"),
         ("SELECT city FROM unnest(stops) u (s) WHERE s IS NOT NULL", "Oslo"),
     ],
 )

@@ -35,9 +35,11 @@ def test_column_with_a_namespace_skips_a_table_of_another_namespace(connection):
     assert connection.execute(sql).fetchall() == [(3,)]
 
 
-def test_row_of_two_tables_with_one_name_is_refused(connection):
-    with pytest.raises(psycopg.ProgrammingError, match="ambiguous"):
-        connection.execute("SELECT to_json(archive.orders.*) FROM archive.orders, public.orders")
+def test_namespace_selects_the_row_of_one_of_two_tables_with_one_name(connection):
+    sql = "SELECT DISTINCT to_json(archive.orders.*)::text FROM archive.orders"
+    expected_rows = sorted(connection.execute(sql).fetchall())
+    assert expected_rows
+    assert sorted(connection.execute(f"{sql}, public.orders").fetchall()) == expected_rows
 
 
 def test_second_element_of_array_agg_does_not_keep_its_group(connection):

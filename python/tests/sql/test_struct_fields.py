@@ -46,7 +46,7 @@ def node(binary_directory, tmp_path_factory):
             [("Bonn", 1), ("Lyon", 1)],
         ),
         (
-            "SELECT s, s.city, city FROM trips, unnest(stops) s ORDER BY 2 LIMIT 1",
+            "SELECT s, s.city, trips.city FROM trips, unnest(stops) s ORDER BY 2 LIMIT 1",
             [({"city": "Bonn"}, "Bonn", "Rome")],
         ),
         (
@@ -85,6 +85,16 @@ def node(binary_directory, tmp_path_factory):
             " FROM (SELECT ARRAY[1] AS ids) d) t, (SELECT ARRAY[2] AS ids) dock",
             [(1, 2)],
         ),
+        (
+            "SELECT (SELECT city FROM (SELECT * FROM unnest(stops) s WHERE s IS NOT NULL) u)"
+            " FROM trips ORDER BY 1",
+            [("Bonn",), ("Lyon",)],
+        ),
+        (
+            "SELECT DISTINCT (SELECT shoal.public.trips.destination.city"
+            " FROM (SELECT 1) destination) FROM trips",
+            [("Bern",)],
+        ),
     ],
     ids=[
         "rollup",
@@ -100,6 +110,8 @@ def node(binary_directory, tmp_path_factory):
         "wildcard_in_exists",
         "joined_item_of_that_name",
         "subscript_of_that_name",
+        "wildcard_of_whole_element",
+        "five_parts",
     ],
 )
 def test_name_means_the_field(node, sql, expected_rows):

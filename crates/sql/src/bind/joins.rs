@@ -13,7 +13,7 @@ use super::resolution::list_visible_columns;
 use super::scope::FromItem;
 use super::views::origins::check_column_set;
 use super::{Binder, OutputColumn, create_invalid_error};
-use crate::dialects::Dialect;
+
 use crate::optimize::plans::create_join;
 use crate::parse::split_using_list;
 use crate::types::{Bound, create_unsupported_error};
@@ -25,7 +25,7 @@ impl Binder<'_> {
     }
 
     fn bind_join(&mut self, left: BoundRelation, join: &ast::Join) -> Result<BoundRelation> {
-        let (join_type, constraint) = self.classify_join(&join.join_operator)?;
+        let (join_type, constraint) = Self::classify_join(&join.join_operator)?;
         let earlier_count = self.get_scope().items.len();
         self.get_scope_mut().items.extend(left.items);
         let right = self.bind_factor(&join.relation)?;
@@ -71,10 +71,7 @@ impl Binder<'_> {
         Ok(BoundRelation { plan, items })
     }
 
-    fn classify_join<'j>(
-        &self,
-        operator: &'j JoinOperator,
-    ) -> Result<(JoinType, &'j JoinConstraint)> {
+    fn classify_join(operator: &JoinOperator) -> Result<(JoinType, &JoinConstraint)> {
         use JoinOperator as Sql;
         let (join_type, constraint) = match operator {
             Sql::CrossJoin(constraint @ JoinConstraint::None) => {
@@ -91,10 +88,7 @@ impl Binder<'_> {
             Sql::RightAnti(constraint) => (JoinType::RightAnti, constraint),
             _ => return Err(create_unsupported_error("this kind of join")),
         };
-        if *constraint == JoinConstraint::None && self.typer.dialect == Dialect::Postgres {
-            let message = "syntax error: JOIN needs ON or USING, unless it is CROSS or NATURAL";
-            return Err(wrap_error(ErrorKind::Syntax, message));
-        }
+
         Ok((join_type, constraint))
     }
 

@@ -19,7 +19,7 @@ use super::scope::Clause;
 use super::views::origins::check_column_set;
 use super::{Binder, OutputColumn, create_invalid_error};
 use crate::optimize::plans::add_filter;
-use crate::parse::get_item_name;
+use crate::parse::{get_expanded_row, get_item_name};
 use crate::types::create_unsupported_error;
 
 /// The clauses after `WHERE`. Their expressions read the `FROM` items and the scope's pending calls.
@@ -76,6 +76,9 @@ impl Binder<'_> {
                     );
                     return Err(wrap_error(ErrorKind::Unsupported, message));
                 }
+                SelectItem::UnnamedExpr(expr) if let Some(row) = get_expanded_row(expr) => {
+                    self.list_row_columns(row)?
+                }
                 SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
                     let name = get_item_name(item).unwrap_or_default();
                     vec![OutputColumn::new(name, self.bind_expr(expr)?)]
@@ -90,10 +93,7 @@ impl Binder<'_> {
                     SelectItemQualifiedWildcardKind::ObjectName(name),
                     options,
                 ) if is_plain(options) => self.list_item_columns(name)?,
-                SelectItem::QualifiedWildcard(
-                    SelectItemQualifiedWildcardKind::Expr(row),
-                    options,
-                ) if is_plain(options) => self.list_row_columns(row)?,
+
                 _ => return Err(create_unsupported_error(format!("the select item {item}"))),
             };
             self.get_scope_mut().outputs.extend(columns);

@@ -131,10 +131,6 @@ impl Dialect for ShoalDialect {
             || keywords::is_column_alias(*keyword, &parser.peek_token_ref().token)
     }
 
-    fn supports_select_expr_star(&self) -> bool {
-        true
-    }
-
     // The other flags of `BASE` concern only statements that write.
     delegate_flags! {
         allow_extract_custom allow_extract_single_quotes supports_aliased_function_args

@@ -46,7 +46,7 @@ pub(crate) use self::mentions::{
 use self::statement::ParsedQuery;
 pub use self::statement::{CopyFormat, CopyOptions, CursorCommand, Query, Reattach, Statement};
 pub(crate) use self::time_travel::states_zone;
-pub(crate) use self::tokens::{COLLATIONS, is_distinct_marker, split_using_list};
+pub(crate) use self::tokens::{COLLATIONS, get_expanded_row, is_distinct_marker, split_using_list};
 pub(crate) use self::views::{ViewQuery, parse_view_query};
 pub(crate) use self::windows::get_exclusion;
 use crate::dialects;

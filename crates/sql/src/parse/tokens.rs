@@ -1,6 +1,6 @@
 //! Tokens that the parser would take for something else.
 
-use datafusion::sql::sqlparser::ast::{Expr, ObjectName, Value};
+use datafusion::sql::sqlparser::ast::{AccessExpr, Expr, ObjectName, Value};
 use datafusion::sql::sqlparser::keywords::{Keyword, RESERVED_FOR_TABLE_ALIAS};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Word};
 use itertools::Itertools;
@@ -11,6 +11,8 @@ use super::{DIALECT, convert_parser_error, create_unsupported_error, fold_object
 
 /// The collations that order text by code point, as Shoal does.
 pub(crate) const COLLATIONS: [&str; 4] = ["default", "C", "POSIX", "ucs_basic"];
+/// The parser has no `(row).*`, which is therefore parsed as a field of this name.
+const ALL_FIELDS_MARKER: &str = "$*";
 /// The bit string that stands for `DISTINCT`, as the first item of a `GROUP BY`.
 const DISTINCT_MARKER: &str = "DISTINCT";
 /// The parser has no `USING (k) AS x`, which is therefore parsed as `USING (k, <marker>.x)`.
@@ -62,6 +64,10 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
             }
             (Token::SingleQuotedString(_), Some(Token::SingleQuotedString(_))) => {
                 return Err(create_unsupported_error("continuing a string literal with another"));
+            }
+            (Token::Mul, _) if matches!(&tokens[..index], [.., row, period] if *row == Token::RParen && *period == Token::Period) =>
+            {
+                rewritten.push(locate(Token::make_word(ALL_FIELDS_MARKER, Some('"'))));
             }
             // The parser would skip the precision.
             (Token::RParen, Some(Token::SingleQuotedString(_)))
@@ -196,6 +202,12 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
 /// Returns whether the first `item` of a `GROUP BY` is the keyword `DISTINCT`.
 pub(crate) fn is_distinct_marker(item: &Expr) -> bool {
     matches!(item, Expr::Value(it) if it.value == Value::SingleQuotedByteStringLiteral(DISTINCT_MARKER.to_owned()))
+}
+
+/// Returns the row that `item` expands, if it is `(<row>).*`.
+pub(crate) fn get_expanded_row(item: &Expr) -> Option<&Expr> {
+    let Expr::CompoundFieldAccess { root, access_chain } = item else { return None };
+    matches!(&access_chain[..], [AccessExpr::Dot(Expr::Identifier(it))] if it.value == ALL_FIELDS_MARKER).then_some(root)
 }
 
 /// Returns the columns and the alias of `USING (<columns>) [AS <alias>]`.

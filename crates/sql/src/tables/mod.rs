@@ -81,6 +81,12 @@ pub trait TableResolver: Send + Sync {
         create.await.map(Arc::new)
     }
 
+    /// Returns the query that the user reads in place of the resolved table `name`, to filter its rows
+    /// or mask its columns. Its names are in the table's namespace, and no policy applies to them.
+    fn get_row_policy(&self, _name: &TableName) -> Option<Query> {
+        None
+    }
+
     /// Returns whether the user may not read `name`, in which case `search_path` skips it.
     fn is_hidden(&self, _name: &TableName) -> bool {
         false
@@ -99,6 +105,8 @@ pub(crate) struct TableSources {
     pub(crate) views: HashMap<TableReference, PinnedView>,
     /// In a view, the columns of each table or view whose schema may have changed since its creation.
     pub(crate) mappings: HashMap<TableReference, Arc<SourceMapping>>,
+    /// The row policy of each entry of `tables` that has one, and the tables of that policy.
+    pub(crate) policies: HashMap<TableReference, (Query, TableSources)>,
     /// The resolved name of each entry of `tables`.
     pub(crate) table_names: HashMap<TableReference, TableName>,
     /// The namespace of each table or view that is named without one.
@@ -112,7 +120,8 @@ impl TableSources {
     pub(crate) fn estimate_stack_bytes(&self, query: &Query) -> usize {
         let views = self.views.values();
         let view_bytes = views.map(|view| view.sources.estimate_stack_bytes(&view.body.query));
-        query.0.stack_bytes + view_bytes.max().unwrap_or(0)
+        let policy_bytes = self.policies.values().map(|it| it.1.estimate_stack_bytes(&it.0));
+        query.0.stack_bytes + view_bytes.chain(policy_bytes).max().unwrap_or(0)
     }
 }
 

@@ -1,4 +1,4 @@
-//! A reproducer on plain DataFusion for each defect that `src/workarounds` avoids.
+//! A reproducer on plain DataFusion for each defect that `src/optimize` avoids.
 //!
 //! Each asserts the wrong outcome, so it fails once an upgrade fixes the defect. A workaround can be
 //! removed when all tests of its module fail. `tests/sql` has the right answers.

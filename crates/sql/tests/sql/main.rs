@@ -4,5 +4,6 @@ mod allow_list;
 mod datafusion_defects;
 mod fuzz;
 mod planning;
+mod row_policies;
 mod statements;
 mod support;

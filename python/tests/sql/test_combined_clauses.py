@@ -1,8 +1,7 @@
-"""Queries that PostgreSQL answers and Shoal does not yet answer in the same way."""
+"""Windows in opposite orders, and `WITH` inside a lateral item."""
 
 from decimal import Decimal
 
-import psycopg
 import pyarrow as pa
 import pytest
 
@@ -35,20 +34,3 @@ def test_lateral_item_ends_with_a_table_query(node):
         SELECT z.n FROM db.loads LEFT JOIN LATERAL
             (WITH c AS MATERIALIZED (SELECT pieces + 1 AS n) TABLE c) z ON true ORDER BY 1"""
     assert run_query(node, sql) == [(3,), (6,), (8,)]
-
-
-@pytest.mark.xfail(strict=True, raises=psycopg.ProgrammingError, reason="PROM-9")
-def test_rollup_key_contains_a_with_query(node):
-    sql = """
-        SELECT pieces + (WITH c AS MATERIALIZED (SELECT 1 AS n) SELECT n FROM c)
-        FROM db.loads GROUP BY ROLLUP (1) ORDER BY 1"""
-    assert run_query(node, sql) == [(3,), (6,), (8,), (None,)]
-
-
-@pytest.mark.xfail(strict=True, raises=psycopg.ProgrammingError, reason="PROM-9")
-def test_widened_using_column_is_selected_under_rollup_of_its_source(node):
-    sql = """
-        SELECT pieces, count(*)
-        FROM db.loads o LEFT JOIN (SELECT 2::bigint AS pieces) e USING (pieces)
-        GROUP BY ROLLUP (o.pieces) ORDER BY 1"""
-    assert run_query(node, sql) == [(2, 1), (5, 1), (7, 1), (None, 3)]
