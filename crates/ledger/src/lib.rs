@@ -17,6 +17,7 @@ mod collection;
 mod deletion_marks;
 mod file_budget;
 mod full_store;
+mod grants;
 mod idempotency;
 mod ids;
 mod keys;
@@ -84,7 +85,7 @@ impl Ledger {
     pub fn new(node_id: NodeId, store: Arc<dyn RecordStore>) -> Self {
         Self {
             node_id,
-            store: HedgedStore::new(store),
+            store: HedgedStore::new(store, node_id.0),
             clock: Mutex::default(),
             commit_count: AtomicU64::new(0),
             commit_error: Mutex::default(),

@@ -10,7 +10,7 @@ use futures::future::{Either, FutureExt, select};
 use futures::stream::{self, Stream};
 use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_retry::{RetryPolicy, send_with_retries};
+use shoal_retry::{RetryBudget, RetryPolicy, send_with_retries};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::write_fence::WriteFence;
@@ -39,6 +39,7 @@ const FIRST_QUEUE_CHECK_DELAY: Duration = Duration::from_secs(1);
 /// A [`RecordStore`] whose operations survive failed, slow and unacknowledged requests.
 pub(crate) struct HedgedStore {
     store: Arc<dyn RecordStore>,
+    retry_budget: RetryBudget,
     read_latency: MeanLatency,
     write_latency: MeanLatency,
     manifest_permits: Semaphore,
@@ -52,9 +53,10 @@ pub(crate) struct HedgedStore {
 }
 
 impl HedgedStore {
-    pub(crate) fn new(store: Arc<dyn RecordStore>) -> Self {
+    pub(crate) fn new(store: Arc<dyn RecordStore>, jitter_seed: u64) -> Self {
         Self {
             store,
+            retry_budget: RetryBudget::new(jitter_seed),
             read_latency: MeanLatency::new(),
             write_latency: MeanLatency::new(),
             manifest_permits: Semaphore::new(MAX_CONCURRENT_MANIFEST_READS),
@@ -365,6 +367,7 @@ impl HedgedStore {
         RequestPolicy {
             store: &*self.store,
             is_hedging_enabled,
+            retry_budget: &self.retry_budget,
             is_deletion: false,
             hedge_budget: None,
         }
@@ -372,9 +375,10 @@ impl HedgedStore {
 }
 
 /// The limits of one operation. The ledger's requests are few, and each decides a query's latency,
-/// so only the reads of manifests have a budget.
+/// so only the reads of manifests have a budget for hedges.
 struct RequestPolicy<'a> {
     store: &'a dyn RecordStore,
+    retry_budget: &'a RetryBudget,
     is_hedging_enabled: bool,
     is_deletion: bool,
     hedge_budget: Option<HedgeBudget<'a>>,
@@ -438,6 +442,10 @@ impl RequestPolicy<'_> {
 }
 
 impl RetryPolicy for RequestPolicy<'_> {
+    fn get_budget(&self) -> &RetryBudget {
+        self.retry_budget
+    }
+
     fn get_uptime(&self) -> Duration {
         self.store.get_uptime()
     }

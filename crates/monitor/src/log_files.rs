@@ -7,7 +7,7 @@
 //! A *spool* holds rows that wait for such an append.
 
 use std::collections::HashSet;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,7 +19,7 @@ use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use quick_cache::sync::Cache;
 use shoal_core::{Error, ErrorKind, QueryId, Result};
 use shoal_ledger::{Period, StoreTime, parse_log_days};
-use shoal_retry::{RetryPolicy, send_with_retries};
+use shoal_retry::{RetryBudget, RetryPolicy, send_with_retries};
 use shoal_storage::classify_error;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::Instant;
@@ -305,16 +305,27 @@ async fn send_request<T, F: Future<Output = object_store::Result<T>>>(
     create_request: impl Fn() -> F,
 ) -> Result<T> {
     let send = || async { create_request().await.map_err(classify_error) };
-    send_with_retries(&mut UnlimitedRetries(Instant::now()), HEDGE_DELAY, REQUEST_TIMEOUT, send)
-        .await
+    send_with_retries(&mut &*LOG_RETRIES, HEDGE_DELAY, REQUEST_TIMEOUT, send).await
 }
 
-/// Holds the origin of its clock.
-struct UnlimitedRetries(Instant);
+static LOG_RETRIES: LazyLock<LogRetries> = LazyLock::new(|| LogRetries {
+    budget: RetryBudget::new(rand::random()),
+    created_at: Instant::now(),
+});
 
-impl RetryPolicy for UnlimitedRetries {
+/// The log has its own budget, so that its retries never delay a commit.
+struct LogRetries {
+    budget: RetryBudget,
+    created_at: Instant,
+}
+
+impl RetryPolicy for &LogRetries {
+    fn get_budget(&self) -> &RetryBudget {
+        &self.budget
+    }
+
     fn get_uptime(&self) -> Duration {
-        self.0.elapsed()
+        self.created_at.elapsed()
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send {

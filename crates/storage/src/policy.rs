@@ -1,16 +1,17 @@
 //! Decides when a request is sent, hedged and retried.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use shoal_core::Result;
-use shoal_retry::{RetryPolicy, send_with_retries};
+use shoal_retry::{RetryBudget, RetryPolicy, send_with_retries};
 use tokio::time::{Instant, sleep};
 
 use crate::permits::PermitPool;
 
-/// An operation is retried for this long.
-const RETRY_DURATION: Duration = Duration::from_secs(20);
+/// An operation is retried for this long, so that an outage is reported within 10 s.
+const RETRY_DURATION: Duration = Duration::from_secs(7);
 /// Covers an operation that spends all of [`RETRY_DURATION`] in the queue or in one long transfer.
 const MIN_RETRY_COUNT: u32 = 2;
 
@@ -38,8 +39,6 @@ const INITIAL_BYTES_PER_SECOND: f64 = 80e6;
 /// What differs between the kinds of service that a [`Policy`] is used for.
 #[derive(Clone, Copy, Debug)]
 pub struct ServiceProfile {
-    /// An operation is retried for this long.
-    pub retry_duration: Duration,
     /// The counter of all requests.
     pub request_metric: &'static str,
     /// The counter of retries.
@@ -51,7 +50,6 @@ pub struct ServiceProfile {
 }
 
 const STORAGE_PROFILE: ServiceProfile = ServiceProfile {
-    retry_duration: RETRY_DURATION,
     request_metric: "shoal_storage_requests_total",
     retry_metric: "shoal_storage_retries_total",
     hedge_metric: "shoal_storage_hedges_total",
@@ -75,6 +73,9 @@ pub struct Policy {
     profile: ServiceProfile,
     is_hedging_enabled: bool,
     tokens: AtomicI64,
+    retry_budget: Arc<RetryBudget>,
+    /// The origin of the times in `retry_budget`.
+    created_at: Instant,
     // Separate limits keep metadata and footers from queueing behind column chunks.
     metadata_permits: PermitPool,
     small_permits: PermitPool,
@@ -95,6 +96,8 @@ impl Policy {
             profile,
             is_hedging_enabled,
             tokens: AtomicI64::new(MAX_TOKENS),
+            retry_budget: Arc::new(RetryBudget::new(rand::random())),
+            created_at: Instant::now(),
             metadata_permits: PermitPool::new(MAX_CONCURRENT_METADATA_READS),
             small_permits: PermitPool::new(MAX_CONCURRENT_SMALL_READS),
             bulk_permits: PermitPool::new(MAX_CONCURRENT_BULK_READS),
@@ -103,6 +106,15 @@ impl Policy {
             range_latencies: std::array::from_fn(|size_class| {
                 LatencyEstimate::new(FIRST_SIZE_CLASS_BYTES << size_class)
             }),
+        }
+    }
+
+    /// Creates a policy for other requests to the same service, which shares only the retry budget.
+    pub fn derive_without_hedging(&self) -> Self {
+        Self {
+            retry_budget: self.retry_budget.clone(),
+            created_at: self.created_at,
+            ..Self::with_profile(self.profile, false)
         }
     }
 
@@ -125,7 +137,7 @@ impl Policy {
         self.run_operation(Some(scope), class, send, || Duration::ZERO).await
     }
 
-    /// Calls `send` until it succeeds, fails permanently or the profile's `retry_duration` has passed.
+    /// Calls `send` until it succeeds, fails permanently or the retry duration has passed.
     ///
     /// `get_retry_delay` returns the delay that the latest response requested, which is added to the
     /// backoff. The operation fails at once if that delay exceeds the remaining time.
@@ -204,12 +216,17 @@ struct Operation<'a> {
     sent_at: Instant,
     /// The hedges of that request that were due.
     hedge_count: u32,
+    /// The retries that were planned, whether or not the budget permitted them.
     retry_count: u32,
 }
 
 impl RetryPolicy for Operation<'_> {
+    fn get_budget(&self) -> &RetryBudget {
+        &self.policy.retry_budget
+    }
+
     fn get_uptime(&self) -> Duration {
-        self.started_at.elapsed()
+        self.policy.created_at.elapsed()
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send {
@@ -225,23 +242,22 @@ impl RetryPolicy for Operation<'_> {
         is_permitted
     }
 
-    fn plan_retry(&mut self, backoff: Duration, pending_count: usize) -> Option<Duration> {
+    fn plan_retry(&mut self, backoff: Duration, _: usize) -> Option<Duration> {
         let requested_delay = (self.get_retry_delay)();
-        let remaining = self.policy.profile.retry_duration.saturating_sub(self.get_uptime());
+        let remaining = RETRY_DURATION.saturating_sub(self.started_at.elapsed());
         let is_guaranteed = self.retry_count < MIN_RETRY_COUNT && requested_delay.is_zero();
-        if !is_guaranteed && requested_delay >= remaining {
-            return None;
-        }
+        self.retry_count += 1;
+        (is_guaranteed || requested_delay < remaining).then(|| requested_delay + backoff)
+    }
+
+    fn record_retry(&mut self, pending_count: usize) {
         metrics::counter!(self.policy.profile.retry_metric).increment(1);
-        // A retry is never refused, but its cost stops hedging while the store is failing.
+        // This stops hedging while the service is failing.
         self.policy.add_tokens(-TOKENS_PER_HEDGE);
-        let delay = requested_delay + backoff.mul_f64(rand::random_range(0.5..1.0));
         // Otherwise it replaces a hedge, and the first request may be stalled.
         if pending_count == 0 {
-            (self.sent_at, self.hedge_count) = (Instant::now() + delay, 0);
+            (self.sent_at, self.hedge_count) = (Instant::now(), 0);
         }
-        self.retry_count += 1;
-        Some(delay)
     }
 
     fn record_hedge_win(&mut self) {

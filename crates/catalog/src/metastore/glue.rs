@@ -3,18 +3,15 @@
 use std::collections::HashMap;
 
 use async_trait::async_trait;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsAuthorizer, AwsCredentialProvider};
-use object_store::client::HttpRequest;
-use reqwest::header::{CONTENT_TYPE, HeaderValue};
-use reqwest::{Client, Method, Url};
+use reqwest::header::CONTENT_TYPE;
+use reqwest::{Client, Url};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_storage::{classify_error, create_aws_provider};
-use tokio::runtime::Handle;
 
 use super::http::{Response, collect_pages, create_client, send_request};
-use super::{Lookup, Metastore, PreviousLookup, RetryPolicy, create_service_error};
+use super::signing::RequestSigner;
+use super::{Lookup, Metastore, PreviousLookup, RetryPolicy};
 use crate::options::{create_option_error, create_url_error};
 use crate::{CatalogOptions, ObjectKind, create_unsupported_error};
 
@@ -24,8 +21,7 @@ const ENDPOINT_VARIABLES: [&str; 2] = ["AWS_ENDPOINT_URL_GLUE", "AWS_ENDPOINT_UR
 pub(crate) struct GlueCatalog {
     client: Client,
     endpoint: Url,
-    region: String,
-    credentials: AwsCredentialProvider,
+    signer: RequestSigner,
     /// `None` selects the catalog of the caller's account.
     catalog_id: Option<String>,
     lookup_policy: RetryPolicy,
@@ -73,25 +69,22 @@ impl GlueCatalog {
     /// `address` follows `glue://`, and is empty or a catalog ID.
     pub(crate) fn open(address: &str, options: &CatalogOptions) -> Result<Self> {
         let [region, endpoint] = options.get_options("Glue", ["region", "endpoint"])?;
-        let builder = AmazonS3Builder::from_env();
-        let region = (region.or_else(|| builder.get_config_value(&AmazonS3ConfigKey::Region)))
-            .ok_or_else(|| create_option_error("region", "missing key, and AWS_REGION is unset"))?;
+        let signer = RequestSigner::new("glue".to_owned(), region)?;
         let endpoint = endpoint
             .or_else(|| ENDPOINT_VARIABLES.into_iter().find_map(|name| std::env::var(name).ok()))
-            .unwrap_or_else(|| derive_endpoint(&region));
+            .unwrap_or_else(|| derive_endpoint(&signer.region));
         let catalog_id = address.trim_end_matches('/');
         if !catalog_id.is_empty() && !catalog_id.starts_with(|it: char| it.is_ascii_digit()) {
             return Err(create_url_error("expected glue:// or glue://<account ID>"));
         }
+        let lookup_policy = RetryPolicy::with_hedging();
         Ok(Self {
             client: create_client(Default::default())?,
             endpoint: endpoint.parse().map_err(|error| create_option_error("endpoint", error))?,
-            region,
-            credentials: create_aws_provider(builder, &Handle::current())
-                .map_err(classify_error)?,
+            signer,
             catalog_id: (!catalog_id.is_empty()).then(|| catalog_id.to_owned()),
-            lookup_policy: RetryPolicy::with_hedging(),
-            listing_policy: RetryPolicy::without_hedging(),
+            listing_policy: lookup_policy.derive_without_hedging(),
+            lookup_policy,
         })
     }
 
@@ -105,13 +98,13 @@ impl GlueCatalog {
             .send_with_retries(|| async {
                 let response = self.send_signed(action, arguments.to_string()).await?;
                 if response.status.is_success() {
-                    return response.parse_body();
+                    return Ok(response.parse_body());
                 }
                 let Failure { kind, message } = response.parse_body().unwrap_or_default();
                 // The message for a wrong signature quotes the request, with its session token.
                 let error = response.create_error(&format!("{kind} {}", get_first_line(&message)));
                 match kind.rsplit('#').next().unwrap_or_default() {
-                    "EntityNotFoundException" => Ok(Reply::default()),
+                    "EntityNotFoundException" => Ok(Ok(Reply::default())),
                     "ThrottlingException"
                     | "OperationTimeoutException"
                     | "FederationSourceRetryableException" => {
@@ -120,27 +113,23 @@ impl GlueCatalog {
                     "AccessDeniedException" => {
                         Err(Error { kind: ErrorKind::PermissionDenied, ..error })
                     }
+                    "InvalidInputException" | "ValidationException" => Err(error),
+                    // Glue also answers 400 for rejected credentials and unusable keys. These are
+                    // not the query's fault, and the inner error ends the retries.
+                    _ if error.kind == ErrorKind::InvalidParameter => {
+                        Ok(Err(Error { kind: ErrorKind::Unavailable, ..error }))
+                    }
                     _ => Err(error),
                 }
             })
-            .await
+            .await?
     }
 
     async fn send_signed(&self, action: &str, body: String) -> Result<Response> {
-        let mut request = HttpRequest::new(body.clone().into());
-        *request.method_mut() = Method::POST;
-        *request.uri_mut() = (self.endpoint.as_str().parse())
-            .map_err(|error| create_option_error("endpoint", error))?;
-        let target = format!("AWSGlue.{action}").parse().expect("action names are ASCII");
-        let headers = request.headers_mut();
-        headers.insert("x-amz-target", target);
-        headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/x-amz-json-1.1"));
-        let credential = self.credentials.get_credential().await.map_err(classify_error)?;
-        AwsAuthorizer::new(&credential, "glue", &self.region)
-            .try_authorize(&mut request, None)
-            .map_err(|error| create_service_error(ErrorKind::InvalidParameter, error))?;
-        let headers = request.into_parts().0.headers;
-        send_request(self.client.post(self.endpoint.clone()).headers(headers).body(body)).await
+        let request = (self.client.post(self.endpoint.clone()))
+            .header("x-amz-target", format!("AWSGlue.{action}"))
+            .header(CONTENT_TYPE, "application/x-amz-json-1.1");
+        send_request(self.signer.sign_request(request.body(body)).await?.0).await
     }
 
     async fn list_entities(&self, action: &str, arguments: &Value) -> Result<Vec<Entity>> {

@@ -4,6 +4,7 @@ mod glue;
 mod http;
 mod rest;
 mod retries;
+mod signing;
 mod sql;
 
 use std::sync::Arc;

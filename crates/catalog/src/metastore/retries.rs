@@ -11,7 +11,6 @@ use super::create_service_error;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 const CATALOG_PROFILE: ServiceProfile = ServiceProfile {
-    retry_duration: Duration::from_secs(7),
     request_metric: "shoal_catalog_requests_total",
     retry_metric: "shoal_catalog_retries_total",
     hedge_metric: "shoal_catalog_hedges_total",
@@ -24,6 +23,11 @@ impl RetryPolicy {
     /// For table lookups, which every query waits for.
     pub(super) fn with_hedging() -> Self {
         Self(Policy::with_profile(CATALOG_PROFILE, true))
+    }
+
+    /// For the other requests to the same service.
+    pub(super) fn derive_without_hedging(&self) -> Self {
+        Self(self.0.derive_without_hedging())
     }
 
     pub(super) fn without_hedging() -> Self {

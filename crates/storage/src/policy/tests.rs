@@ -75,6 +75,55 @@ async fn transient_errors_are_retried_until_the_deadline() {
     );
 }
 
+/// Starts an operation every `interval`, and returns the outcome of each and when it ended.
+async fn run_load(
+    operation_count: u32,
+    interval: Duration,
+    is_failing: impl Fn(Duration) -> bool,
+) -> Vec<(Result<()>, usize, Duration)> {
+    let (policy, start, is_failing) = (&Policy::new(true), Instant::now(), &is_failing);
+    let respond = |_| async move {
+        sleep(Duration::from_millis(20)).await;
+        match is_failing(start.elapsed()) {
+            true => Err(Error::new(ErrorKind::Unavailable, "503")),
+            false => Ok(()),
+        }
+    };
+    join_all((0..operation_count).map(|index| async move {
+        sleep(interval * index).await;
+        let (result, count) = run_operation(policy, RequestClass::Range(1024), respond).await;
+        (result, count, start.elapsed())
+    }))
+    .await
+}
+
+#[tokio::test(start_paused = true)]
+async fn outage_gets_under_twice_the_requests_and_fails_operations_within_ten_seconds() {
+    let interval = Duration::from_millis(20);
+    let outcomes = run_load(3000, interval, |_| true).await;
+    let request_count: usize = outcomes.iter().map(|(_, count, _)| count).sum();
+    assert!(request_count < 2 * outcomes.len(), "{request_count}");
+    for (index, (result, _, ended_at)) in (0..).zip(outcomes) {
+        assert!(result.is_err() && ended_at - interval * index < Duration::from_secs(10));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn operations_outlast_a_short_outage_that_exhausts_the_budget() {
+    let outage = Duration::from_secs(4);
+    for (result, _, ended_at) in run_load(500, Duration::ZERO, |time| time < outage).await {
+        assert!(result.is_ok() && ended_at < outage + Duration::from_secs(2), "{ended_at:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn service_that_fails_half_of_its_requests_fails_no_operation() {
+    let generator = parking_lot::Mutex::new(StdRng::seed_from_u64(1));
+    let is_failing = |_| generator.lock().random_bool(0.5);
+    let outcomes = run_load(2000, Duration::from_millis(2), is_failing).await;
+    assert!(outcomes.iter().all(|(result, ..)| result.is_ok()));
+}
+
 #[tokio::test(start_paused = true)]
 async fn request_that_fails_after_the_deadline_is_still_retried() {
     let respond = |index| async move {

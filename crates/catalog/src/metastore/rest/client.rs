@@ -16,6 +16,7 @@ use tokio::sync::OnceCell;
 use super::oauth::TokenSource;
 use crate::CatalogOptions;
 use crate::metastore::http::{Response, create_client, send_limited_request};
+use crate::metastore::signing::RequestSigner;
 use crate::metastore::{RetryPolicy, create_service_error};
 use crate::options::{create_option_error, create_url_error};
 
@@ -31,10 +32,12 @@ pub(super) struct RestClient {
     api_url: String,
     warehouse: Option<String>,
     tokens: TokenSource,
+    signer: Option<RequestSigner>,
     /// The values of the options `header.<name>`, which errors must not repeat.
     header_values: Vec<String>,
     config: OnceCell<ServerConfig>,
     pub(super) max_response_bytes: usize,
+    pub(super) lookup_policy: RetryPolicy,
     /// For all requests but table lookups.
     pub(super) default_policy: RetryPolicy,
 }
@@ -93,7 +96,9 @@ impl RestClient {
         let header_values =
             headers.values().map(|it| String::from_utf8_lossy(it.as_bytes()).into()).collect();
         let client = create_client(headers)?;
+        let lookup_policy = RetryPolicy::with_hedging();
         Ok(Self {
+            signer: create_signer(options)?,
             tokens: TokenSource::new(options, client.clone(), &api_url)?,
             client,
             api_url,
@@ -101,7 +106,8 @@ impl RestClient {
             warehouse: warehouse.or(options.get_option("warehouse")),
             config: OnceCell::new(),
             max_response_bytes,
-            default_policy: RetryPolicy::without_hedging(),
+            default_policy: lookup_policy.derive_without_hedging(),
+            lookup_policy,
         })
     }
 
@@ -159,13 +165,16 @@ impl RestClient {
         max_bytes: usize,
     ) -> Result<Option<Response>> {
         let send_authenticated = async |rejected_token: Option<String>| {
-            let token = self.tokens.get_token(rejected_token).await?;
+            let mut token = self.tokens.get_token(rejected_token).await?;
             let mut request = self.client.get(url).query(query);
             if let Some((name, value)) = header {
                 request = request.header(name, value);
             }
             if let Some(token) = &token {
                 request = request.bearer_auth(token);
+            }
+            if let Some(signer) = &self.signer {
+                (request, token) = signer.sign_request(request).await?;
             }
             Result::<_>::Ok((send_limited_request(request, max_bytes).await?, token))
         };
@@ -179,6 +188,19 @@ impl RestClient {
             check_status(response, token.as_deref(), &self.header_values)
         };
         policy.send_with_delay(send, || std::mem::take(&mut *retry_delay.lock())).await
+    }
+}
+
+fn create_signer(options: &CatalogOptions) -> Result<Option<RequestSigner>> {
+    let region = options.get_option("region");
+    let has_token = ["token", "client_secret"].iter().any(|key| options.get_option(key).is_some());
+    match options.get_option("signing_name") {
+        Some(_) if has_token => {
+            Err(create_option_error("signing_name", "conflicts with token and client_secret"))
+        }
+        Some(service) => RequestSigner::new(service, region).map(Some),
+        None if region.is_some() => Err(create_option_error("region", "requires signing_name")),
+        None => Ok(None),
     }
 }
 

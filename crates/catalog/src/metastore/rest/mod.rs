@@ -41,7 +41,7 @@ const LARGE_RESPONSE_PERMIT_COUNT: usize = 2 * SMALL_RESPONSE_DIVISOR;
 /// A response is expected to exceed the previous metadata by at most its size divided by this.
 const RESPONSE_GROWTH_DIVISOR: usize = 8;
 
-const OPTION_KEYS: [&str; 10] = [
+const OPTION_KEYS: [&str; 12] = [
     "storage_credentials",
     "warehouse",
     "token",
@@ -51,12 +51,13 @@ const OPTION_KEYS: [&str; 10] = [
     "scope",
     "audience",
     "resource",
+    "signing_name",
+    "region",
     "header.<name>",
 ];
 
 pub(crate) struct RestCatalog {
     client: RestClient,
-    lookup_policy: RetryPolicy,
     large_lookups: Arc<Semaphore>,
 }
 
@@ -105,7 +106,6 @@ impl RestCatalog {
                 headers,
                 storage.get_max_metadata_bytes() as usize,
             )?,
-            lookup_policy: RetryPolicy::with_hedging(),
             large_lookups: Arc::new(Semaphore::new(LARGE_RESPONSE_PERMIT_COUNT)),
         });
         match storage_credentials.as_deref() {
@@ -149,7 +149,7 @@ impl RestCatalog {
         let mut permit_count = if condition.is_some() { 1 } else { expected_count };
         loop {
             let (permit, policy) = if permit_count == 1 {
-                (None, &self.lookup_policy)
+                (None, &client.lookup_policy)
             } else {
                 let permit = self.large_lookups.clone().acquire_many_owned(permit_count as u32);
                 // A hedge would double the memory.
@@ -199,7 +199,7 @@ impl RestCatalog {
 
     async fn look_up_view(&self, namespace: &str, name: &str) -> Result<Lookup> {
         let path = ["namespaces", &encode_namespace(namespace), "views", name];
-        let request = self.client.get_resource(&self.lookup_policy, &path, &[], None);
+        let request = self.client.get_resource(&self.client.lookup_policy, &path, &[], None);
         match self.request_views(request).await? {
             Some(response) => extract_metadata(&response, ObjectKind::View, None, None),
             None => Ok(Lookup::Absent),
