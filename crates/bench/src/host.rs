@@ -18,7 +18,7 @@ use crate::distributed_check::check_shard;
 use crate::driver::{StartTime, list_analyst_users};
 use crate::exchange::{Exchange, MachineState, list_nodes};
 use crate::faults::{Fault, FaultEvent, inject_faults};
-use crate::launcher::{DiskCaches, LaunchOptions, LocalCluster, Machine};
+use crate::launcher::{DiskCaches, LaunchOptions, LocalCluster, Machine, read_node_help};
 use crate::monitor::{Monitor, NodeUsage};
 use crate::network::{PacketFilter, PeerBytes, Topology, ZoneHost};
 use crate::options::RunOptions;
@@ -71,7 +71,7 @@ impl<'a> Host<'a> {
     ) -> Result<Self> {
         let fault_plan = options.plan_faults()?;
         let cache_directory = TempDir::with_prefix_in("node-caches-", &output.path)?;
-        let config = write_node_config(options)?;
+        let config = write_node_config(options, &read_node_help(&options.shoal).await?)?;
         let mut node_arguments = options.node_arguments.clone();
         node_arguments
             .extend(config.iter().map(|file| format!("--config={}", file.path().display())));
@@ -182,13 +182,17 @@ fn divide_cpus(
 }
 
 /// Writes the nodes' `--config`, readable only by this user, if they need one.
-fn write_node_config(options: &RunOptions) -> Result<Option<NamedTempFile>> {
+fn write_node_config(options: &RunOptions, node_help: &str) -> Result<Option<NamedTempFile>> {
     let read = |path| fs::read_to_string(path).context("cannot read --node-config");
     let mut text = options.node_config.as_ref().map(read).transpose()?.unwrap_or_default();
     if let Some(secret) = &options.secret {
         // A JSON string is also a TOML string.
         let secret = serde_json::to_string(secret)?;
         text = format!("peer_secret = {secret}\n{text}");
+        // The load driver uses no TLS. Earlier versions, which runs compare with, lack the key.
+        if node_help.contains("tls_terminated_by_proxy") {
+            text = format!("tls_terminated_by_proxy = true\n{text}");
+        }
         let class_users =
             [Class::Dashboard, Class::Analyst].map(|class| class.get_user().to_owned());
         for user in class_users.into_iter().chain(list_analyst_users()) {

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
@@ -195,7 +195,7 @@ impl LocalCluster {
 
         let http = HttpClient::new()?;
         let node_count = options.node_count;
-        let help = read_node_help(&options).await?;
+        let help = read_node_help(&options.shoal_path).await?;
         let has_flight = help.contains(FLIGHT_FLAG);
         if !help.contains(ZONE_FLAG) {
             options.zone_count = 0;
@@ -259,9 +259,10 @@ impl LocalCluster {
     }
 }
 
-async fn read_node_help(options: &LaunchOptions) -> Result<String> {
-    let help = Command::new(&options.shoal_path).args(["node", "--help"]).output().await;
-    let help = help.with_context(|| format!("cannot start {}", options.shoal_path.display()))?;
+/// Returns the output of `shoal node --help`, which names the settings of that version.
+pub(crate) async fn read_node_help(shoal_path: &Path) -> Result<String> {
+    let help = Command::new(shoal_path).args(["node", "--help"]).output().await;
+    let help = help.with_context(|| format!("cannot start {}", shoal_path.display()))?;
     Ok(String::from_utf8_lossy(&help.stdout).into_owned())
 }
 

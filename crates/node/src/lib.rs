@@ -11,7 +11,9 @@
 
 mod control;
 mod forwarding;
+mod grant_history;
 mod ledger_store;
+mod listeners;
 mod membership;
 mod memory;
 mod monitoring;
@@ -24,8 +26,10 @@ mod readiness;
 mod submission;
 mod version;
 
+pub use grant_history::GrantMode;
+pub use listeners::{check_encryption, check_peer_secret};
 pub use memory::allocator::Allocator;
-pub use node::{Node, NodeAddresses, RUNTIME_STACK_BYTES, check_peer_secret};
+pub use node::{Node, NodeAddresses, RUNTIME_STACK_BYTES};
 pub use options::NodeOptions;
 pub use planning::virtual_tables::{VirtualTable, VirtualTables};
 pub use shoal_scheduler::{Mechanism, SchedulerOptions};

@@ -11,7 +11,7 @@ use metrics_exporter_prometheus::PrometheusHandle;
 use serde::Serialize;
 use shoal_catalog::Catalog;
 use shoal_cluster::{Cluster, ClusterEvent, ClusterOptions};
-use shoal_core::{Error, ErrorKind, NodeId, Result};
+use shoal_core::{Error, NodeId, Result};
 use shoal_executor::{Executor, ExecutorOptions, ResultIndex, lower_thread_priority};
 use shoal_ledger::{Ledger, MIN_RETENTION, RunningQuery};
 use shoal_monitor::{History, Monitor, QueryLog};
@@ -20,7 +20,6 @@ use shoal_scan::{DamagedFiles, DiskCache, ScanContext};
 use shoal_scheduler::{Event, Mechanism};
 use shoal_server::{Drain, RequestMemory, serve_flight, serve_http, serve_postgres};
 use shoal_storage::Storage;
-use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{Mutex, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
@@ -29,7 +28,9 @@ use tokio::time::{sleep, timeout};
 use crate::control::{ControlHandle, ControlLoop, NodeState};
 use crate::forwarding::catalog::CatalogRouter;
 use crate::forwarding::queries::Forwarder;
+use crate::grant_history::{GrantHistory, GrantMode};
 use crate::ledger_store::LedgerStore;
+use crate::listeners::{bind_listener, check_peer_secret};
 use crate::membership::labels::encode_labels;
 use crate::membership::other_versions::OtherVersions;
 use crate::membership::registration::{
@@ -61,8 +62,6 @@ use crate::{ENGINE_VERSION, NodeOptions};
 
 /// Plans are built and dropped on runtime threads, recursively. Only touched pages use memory.
 pub const RUNTIME_STACK_BYTES: usize = 16 << 20;
-/// Dashboards that open a connection for each query connect in bursts.
-const LISTEN_BACKLOG: u32 = 4096;
 const COMPUTE_THREADS_PER_TRANSFER_THREAD: usize = 4;
 /// Shorter than the 30 s that Kubernetes allows between SIGTERM and SIGKILL by default.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -78,6 +77,7 @@ pub struct Node {
     addresses: NodeAddresses,
     cluster: Cluster,
     ledger: Arc<Ledger>,
+    grant_history: GrantHistory,
     control: ControlHandle,
     query_log: Arc<QueryLog>,
     clients: Drain,
@@ -109,11 +109,11 @@ impl Node {
         metrics: PrometheusHandle,
     ) -> Result<Self> {
         let id = NodeId(rand::random());
-        let (postgres_listener, pg) =
-            bind_listener("--pg-listen", options.postgres_listen, &options)?;
-        let (flight_listener, flight) =
-            bind_listener("--flight-listen", options.flight_listen, &options)?;
-        let (http_listener, http) = bind_listener("--http-listen", options.http_listen, &options)?;
+        let [postgres, flight, http] = options
+            .list_client_ports()
+            .map(|(flag, address)| bind_listener(flag, address, &options));
+        let ((postgres_listener, pg), (flight_listener, flight)) = (postgres?, flight?);
+        let (http_listener, http) = http?;
         check_peer_secret(options.peer_listen, options.peer_secret.is_some())?;
         let is_hedging_enabled = options.scheduler.is_enabled(Mechanism::Hedging);
         storage.set_hedging(is_hedging_enabled);
@@ -132,6 +132,8 @@ impl Node {
 
         let result_retention = options.result_retention.max(MIN_RETENTION);
         let cluster_id = ledger.get_cluster_id().await?;
+        let grant_history = GrantHistory::new(Arc::clone(&ledger));
+        grant_history.set_mode(options.grant_mode).await?;
         let query_log_directory = storage.resolve(&query_log_url)?;
 
         let control_thread = DedicatedRuntime::start("control", 1, || ())?;
@@ -318,6 +320,7 @@ impl Node {
             addresses,
             cluster,
             ledger,
+            grant_history,
             control,
             query_log,
             clients,
@@ -329,6 +332,11 @@ impl Node {
     /// Returns the node's ID and addresses.
     pub fn get_addresses(&self) -> NodeAddresses {
         self.addresses
+    }
+
+    /// Must succeed before the users of a new configuration replace the current ones.
+    pub async fn set_grant_mode(&self, mode: GrantMode) -> Result<()> {
+        self.grant_history.set_mode(mode).await
     }
 
     /// Replaces the limits on each user's unfinished queries.
@@ -492,52 +500,6 @@ fn create_executor(
         ledger,
     )?);
     Ok(executor)
-}
-
-fn bind_listener(
-    flag: &str,
-    address: SocketAddr,
-    options: &NodeOptions,
-) -> Result<(TcpListener, SocketAddr)> {
-    if options.server.users.load().is_empty() {
-        require_loopback(flag, address, "users")?;
-    } else if options.server.tls.is_none() && !address.ip().is_loopback() {
-        tracing::warn!("{flag} {address} is unencrypted without [tls] in --config");
-    }
-    let bind = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        // Connections inherit it, so that those of vanished clients end.
-        socket.set_keepalive(true)?;
-        socket.bind(address)?;
-        let bound = socket.local_addr()?;
-        Ok((socket.listen(LISTEN_BACKLOG)?, bound))
-    };
-    bind().map_err(|error: std::io::Error| {
-        Error::new(
-            ErrorKind::InvalidParameter,
-            format!("cannot listen on {flag} {address}: {error}"),
-        )
-    })
-}
-
-/// Fails if `peer_listen` requires a peer secret and the configuration has none.
-pub fn check_peer_secret(peer_listen: SocketAddr, has_peer_secret: bool) -> Result<()> {
-    if has_peer_secret {
-        return Ok(());
-    }
-    require_loopback("--peer-listen", peer_listen, "peer_secret")
-}
-
-/// `config_key` is the setting that would authenticate the port.
-fn require_loopback(flag: &str, address: SocketAddr, config_key: &str) -> Result<()> {
-    if address.ip().is_loopback() {
-        return Ok(());
-    }
-    let message = format!(
-        "{flag} {address} is not a loopback address, which requires {config_key} in --config"
-    );
-    Err(Error::new(ErrorKind::InvalidParameter, message))
 }
 
 fn report_failure(cause: impl std::fmt::Display) -> Error {

@@ -40,6 +40,10 @@ pub struct NodeOptions {
     /// The users, certificate and limits of the client ports. Without users, anyone may log in,
     /// and those ports must be on loopback.
     pub server: ServerOptions,
+    /// Whether `tables` keys decide what the users of `server` read.
+    pub grant_mode: crate::GrantMode,
+    /// Allows client ports beyond loopback although `server` has no certificate.
+    pub is_tls_terminated_by_proxy: bool,
     /// Authenticates and encrypts peer traffic. Without it, `peer_listen` must be on loopback.
     pub peer_secret: Option<PeerSecret>,
     /// The number of compute threads.
@@ -70,6 +74,15 @@ pub struct NodeOptions {
 }
 
 impl NodeOptions {
+    /// Returns the flag and the address of each client port.
+    pub fn list_client_ports(&self) -> [(&'static str, SocketAddr); 3] {
+        [
+            ("--pg-listen", self.postgres_listen),
+            ("--flight-listen", self.flight_listen),
+            ("--http-listen", self.http_listen),
+        ]
+    }
+
     pub(crate) fn get_scan_cache_bytes(&self) -> u64 {
         if TestSwitch::NoCaches.is_enabled() {
             return 0;

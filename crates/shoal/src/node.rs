@@ -47,12 +47,13 @@ const MAX_ZONE_BYTES: usize = 63;
 const LOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 // A later flag replaces an earlier one, so that those of a wrapper script can be overridden.
+// `--catalog` is the exception, because replacing it would change the meaning of every table name.
 #[derive(clap::Args)]
 #[command(args_override_self = true)]
 pub(crate) struct NodeArguments {
     /// Where tables are found: s3://bucket/prefix, file:///directory, https://rest-catalog, glue://, sqlite:///file or postgres://host/database
-    #[arg(long, value_name = "URL")]
-    catalog: String,
+    #[arg(long, value_name = "URL", required = true)]
+    catalog: Vec<String>,
     /// Where queries and results are recorded; nodes with the same ledger form one cluster
     #[arg(long, value_name = "URL")]
     ledger: String,
@@ -78,7 +79,7 @@ pub(crate) struct NodeArguments {
     #[arg(long, value_name = "CLASSES", value_delimiter = ',', action = clap::ArgAction::Set)]
     #[arg(default_value = "dashboard,analyst")]
     workload_classes: Vec<WorkloadClass>,
-    /// TOML file with users, TLS, the peer secret and catalog credentials; required to listen beyond loopback
+    /// TOML file with users, [tls] or tls_terminated_by_proxy, the peer secret and catalog credentials; required to listen beyond loopback
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     /// Compute threads [default: the available cores]
@@ -138,6 +139,9 @@ struct Announcement {
 }
 
 pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
+    let [catalog_url] = <[String; 1]>::try_from(arguments.catalog).map_err(|urls| {
+        anyhow::anyhow!("--catalog is given {} times, but a node has one catalog", urls.len())
+    })?;
     let log_guard = install_logger(arguments.log_format)?;
     let (_, file_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, file_limit, file_limit)?;
@@ -161,7 +165,7 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         None => ByteSize(get_memory_bytes()? / 100 * DEFAULT_MEMORY_PERCENT),
     };
     let options = NodeOptions {
-        catalog_url: arguments.catalog,
+        catalog_url,
         catalog: config.catalog,
         ledger_url: arguments.ledger,
         postgres_listen: arguments.pg_listen,
@@ -172,6 +176,8 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         zone: arguments.zone,
         workload_classes: arguments.workload_classes.into_iter().collect(),
         server,
+        grant_mode: config.grant_mode,
+        is_tls_terminated_by_proxy: config.is_tls_terminated_by_proxy,
         peer_secret: config.peer_secret,
         thread_count: arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),
         memory_limit_bytes: memory_limit.as_u64(),

@@ -560,7 +560,8 @@ def test_refused_node_waits_for_a_slow_peer_and_cancels_through_it(store_cluster
 
 def test_secrets_in_urls_reach_no_error_or_log(store_cluster):
     (store, cluster), secret = store_cluster, "secret-4711"
-    command = cluster.create_command(f"--catalog=jdbc:postgresql://localhost/d?password={secret}")
+    command = [it for it in cluster.create_command() if not str(it).startswith("--catalog")]
+    command.append(f"--catalog=jdbc:postgresql://localhost/d?password={secret}")
     environment = os.environ | store.get_environment()
     result = subprocess.run(command, capture_output=True, env=environment, timeout=TIMEOUT_SECONDS)
     assert result.returncode != 0 and b"jdbc:" in result.stderr

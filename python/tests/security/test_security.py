@@ -487,16 +487,16 @@ def test_key_of_another_certificate_stops_the_node(nodes, create_command, tmp_pa
     assert_start_fails(command, "tls: private_key is not the key of")
 
 
-def test_node_with_only_passwords_may_listen_on_every_interface(create_command, tmp_path):
+def test_node_behind_a_tls_proxy_may_listen_on_every_interface(create_command, tmp_path):
     addresses = dict.fromkeys(["pg", "flight", "http", "peer"], "0.0.0.0:0")
-    config = f'{PEER_CONFIG}users.omar.password = "{PASSWORDS["omar"]}"'
+    config = f"tls_terminated_by_proxy = true\n{PEER_CONFIG}"
+    config += f'users.omar.password = "{PASSWORDS["omar"]}"'
     command = create_command(config, (tmp_path / "ledger").as_uri(), **addresses)
 
     with run_node([*command, "--advertise", "127.0.0.1"], tmp_path) as addresses:
         address = addresses["pg"].replace("0.0.0.0", "127.0.0.1")
         with psycopg.connect(f"postgresql://omar:{PASSWORDS['omar']}@{address}") as connection:
             assert connection.execute("SELECT * FROM hr.salaries").fetchall() == [(1,)]
-    assert "without [tls]" in (tmp_path / "nodes.log").read_text()
 
 
 def test_store_that_ignores_conditional_writes_is_refused(create_command, stand_in):

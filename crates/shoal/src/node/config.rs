@@ -8,6 +8,7 @@ use bytesize::ByteSize;
 use shoal_catalog::CatalogOptions;
 use shoal_cluster::PeerSecret;
 use shoal_core::{LimitPolicy, QueryLimits, WorkloadClass};
+use shoal_node::GrantMode;
 use shoal_server::{Tls, Users};
 use shoal_storage::strip_byte_order_mark;
 
@@ -21,7 +22,9 @@ pub(super) struct Config {
     pub(super) max_connections: Option<usize>,
     pub(super) catalog: CatalogOptions,
     pub(super) tls: Option<Tls>,
+    pub(super) is_tls_terminated_by_proxy: bool,
     pub(super) users: Users,
+    pub(super) grant_mode: GrantMode,
     pub(super) limits: LimitPolicy,
     pub(super) user_query_limits: BTreeMap<String, usize>,
 }
@@ -36,14 +39,24 @@ pub(super) fn read_config(path: &Path, files: &mut SourceFiles) -> Result<Config
 /// File names in `text` are relative to `directory`.
 fn parse_config(text: &str, directory: &Path, files: &mut SourceFiles) -> Result<Config> {
     let document = parse_document(text)?;
-    let keys = ["peer_secret", "max_connections", "tls", "catalog", "users", "groups", "classes"];
-    let [peer_secret, max_connections, tls, catalog, users, groups, classes] =
-        Entry::new(&document).get_fields(keys)?;
+    let [peer_secret, max_connections, tls, tls_proxy, catalog, users, groups, classes] =
+        Entry::new(&document).get_fields([
+            "peer_secret",
+            "max_connections",
+            "tls",
+            "tls_terminated_by_proxy",
+            "catalog",
+            "users",
+            "groups",
+            "classes",
+        ])?;
     let mut config = Config {
         peer_secret: peer_secret.parse_string(PeerSecret::new)?,
         max_connections: max_connections.get_count()?,
         catalog: parse_catalog(&catalog)?,
         tls: tls.is_present().then(|| parse_tls(&tls, directory, files)).transpose()?,
+        is_tls_terminated_by_proxy: tls_proxy.get_bool()?.unwrap_or_default(),
+        grant_mode: GrantMode::Unused,
         users: Users::new(peer_secret.parse_string(anyhow::Ok)?),
         limits: parse_classes(&classes)?,
         user_query_limits: BTreeMap::new(),

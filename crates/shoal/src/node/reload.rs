@@ -5,11 +5,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use arc_swap::ArcSwap;
 use shoal_catalog::Catalog;
 use shoal_core::LimitPolicy;
-use shoal_node::{Node, NodeOptions, check_peer_secret};
+use shoal_node::{Node, NodeOptions, check_encryption, check_peer_secret};
 use shoal_server::ServerOptions;
 use tokio::signal::unix::Signal;
 use tokio::time::timeout;
@@ -23,6 +23,7 @@ pub(super) struct ConfigReloader {
     path: PathBuf,
     catalog_url: String,
     peer_listen: SocketAddr,
+    client_ports: [(&'static str, SocketAddr); 3],
     /// As of the last load, whether or not it succeeded.
     files: SourceFiles,
     hangups: Signal,
@@ -41,14 +42,15 @@ impl ConfigReloader {
         set_failure_gauge(false);
         let (server, limits) = (options.server.clone(), options.limits.clone());
         let (catalog_url, peer_listen) = (options.catalog_url.clone(), options.peer_listen);
-        Self { path, catalog_url, peer_listen, files, hangups, server, limits }
+        let client_ports = options.list_client_ports();
+        Self { path, catalog_url, peer_listen, client_ports, files, hangups, server, limits }
     }
 
     /// Applies every change to `node`, and never completes.
     pub(super) async fn run_reloads(mut self, node: &Node) {
         loop {
             self.wait_for_change().await;
-            self.reload_config(node);
+            self.reload_config(node).await;
         }
     }
 
@@ -66,10 +68,10 @@ impl ConfigReloader {
     }
 
     /// After an error, nothing has changed.
-    fn reload_config(&mut self, node: &Node) {
+    async fn reload_config(&mut self, node: &Node) {
         self.files = SourceFiles::default();
         let config = read_config(&self.path, &mut self.files);
-        let result = config.and_then(|config| self.apply_config(config, node));
+        let result = async { self.apply_config(config?, node).await }.await;
         match &result {
             Ok(()) => {
                 tracing::info!(
@@ -82,7 +84,7 @@ impl ConfigReloader {
         set_failure_gauge(result.is_err());
     }
 
-    fn apply_config(&self, config: Config, node: &Node) -> Result<()> {
+    async fn apply_config(&self, config: Config, node: &Node) -> Result<()> {
         // These options take effect at the next start, which they must not prevent.
         Catalog::check_options(&self.catalog_url, &config.catalog)?;
         check_peer_secret(self.peer_listen, config.peer_secret.is_some())?;
@@ -90,10 +92,20 @@ impl ConfigReloader {
             config.users.is_empty() == self.server.users.load().is_empty(),
             "adding the first user or removing the last one requires a restart"
         );
-        match (&self.server.tls, config.tls) {
-            (Some(current), Some(tls)) => current.store(Arc::new(tls)),
-            (None, None) => {}
-            _ => bail!("adding or removing [tls] requires a restart"),
+        ensure!(
+            config.tls.is_some() == self.server.tls.is_some(),
+            "adding or removing [tls] requires a restart"
+        );
+        for (flag, address) in self.client_ports {
+            check_encryption(
+                flag,
+                address,
+                config.tls.is_some() || config.is_tls_terminated_by_proxy,
+            )?;
+        }
+        node.set_grant_mode(config.grant_mode).await?;
+        if let Some((current, tls)) = self.server.tls.as_ref().zip(config.tls) {
+            current.store(Arc::new(tls));
         }
         // A new user's limits are in effect before the user can log in.
         self.limits.store(Arc::new(config.limits));

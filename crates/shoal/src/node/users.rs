@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use anyhow::{Result, bail};
 use shoal_core::{Grants, QueryLimits, TablePattern, WorkloadClass, derive_user_key};
+use shoal_node::GrantMode;
 use shoal_server::UserOptions;
 
 use super::config::{Config, parse_limits};
@@ -96,11 +97,16 @@ pub(super) fn parse_users(users: &Entry, groups: &Entry, config: &mut Config) ->
         };
         config.users.add_user(name, options).map_err(|error| user.create_error(error))?;
     }
-    // Where grants are in use, a forgotten key must not open every table.
-    if has_grants && let Some(tables) = missing_tables {
-        let message = "missing key, which another user or a group has; [\"*\"] is every table";
-        bail!(tables.create_error(message));
-    }
+    config.grant_mode = match (has_grants, missing_tables) {
+        (false, None) => GrantMode::Unused,
+        (false, Some(_)) => GrantMode::Implicit,
+        (true, None) => GrantMode::Explicit,
+        // Where grants are in use, a forgotten key must not open every table.
+        (true, Some(tables)) => {
+            let message = "missing key, which another user or a group has; [\"*\"] is every table";
+            bail!(tables.create_error(message));
+        }
+    };
     Ok(())
 }
 
