@@ -56,7 +56,9 @@ fn slow_node_with_stragglers_and_kills_raises_p99_by_half_at_most() {
 #[test]
 #[should_panic(expected = "healthy nodes are judged slow")]
 fn congested_links_get_no_node_judged_slow() {
-    let report =
-        run_arguments("--workload large-files --nodes 10 --link-megabytes 12 --load 0.5 --seed 4");
-    assert_eq!(report.false_verdict_count, 0, "healthy nodes are judged slow: {report}");
+    for seed in 1..=8 {
+        let options = "--workload large-files --nodes 10 --link-megabytes 12 --load 0.5";
+        let report = run_arguments(&format!("{options} --seed {seed}"));
+        assert_eq!(report.false_verdict_count, 0, "healthy nodes are judged slow: {report}");
+    }
 }
