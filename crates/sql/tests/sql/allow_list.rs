@@ -15,7 +15,7 @@ const TEST_DIRECTORIES: [(Reference, &str); 3] = [
 ];
 /// The functions that are called without parentheses.
 const BARE_FUNCTIONS: &str = "current_catalog current_date current_time current_timestamp \
-    current_user localtime localtimestamp session_user user";
+    current_role current_user localtime localtimestamp session_user user";
 
 fn resolve_path(relative_path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(relative_path)
@@ -61,11 +61,16 @@ fn every_allowed_function_has_a_test() {
     let mut untested = Vec::new();
     for (reference, directory) in TEST_DIRECTORIES {
         let calls = collect_calls(directory);
-        untested.extend(reference.list_functions().filter(|(name, count)| {
-            !calls.iter().any(|call| call.0 == *name && count.is_none_or(|it| it == call.1))
-        }));
+        untested.extend(
+            reference
+                .list_functions()
+                .filter(|(name, accepts_count)| {
+                    !calls.iter().any(|call| call.0 == *name && accepts_count(call.1))
+                })
+                .map(|(name, _)| name),
+        );
     }
-    assert_eq!(untested, []);
+    assert_eq!(untested, [""; 0]);
 }
 
 #[test]
@@ -74,6 +79,7 @@ fn every_allowed_function_is_documented() {
     let quoted = manual.split('`').skip(1).step_by(2);
     let names: HashSet<_> = quoted.filter_map(|code| code.split('(').next()).collect();
     let functions = TEST_DIRECTORIES.iter().flat_map(|(reference, _)| reference.list_functions());
-    let undocumented: Vec<_> = functions.filter(|(name, _)| !names.contains(name)).collect();
-    assert_eq!(undocumented, []);
+    let undocumented: Vec<_> =
+        functions.map(|(name, _)| name).filter(|name| !names.contains(name)).collect();
+    assert_eq!(undocumented, [""; 0]);
 }

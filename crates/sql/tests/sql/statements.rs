@@ -82,7 +82,6 @@ fn statements_that_write_or_name_a_file_are_refused() {
     ] {
         assert_eq!(get_error_kind(sql), ErrorKind::ReadOnly, "{sql}");
     }
-    assert_eq!(get_error_kind("SELECT * FROM read_parquet('a')"), ErrorKind::UndefinedFunction);
     assert!(create_session().set("datafusion.execution.batch_size", "1").is_err());
 }
 

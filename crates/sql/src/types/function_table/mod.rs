@@ -1,7 +1,7 @@
 //! The functions and the named operators that SQL may call.
 //!
 //! A name that DataFusion happens to define may mean something else there, so a function is listed only
-//! together with a test: `tests/sql/function_table.rs` fails for an entry that its [`Reference`]'s files
+//! together with a test: `tests/sql/allow_list.rs` fails for an entry that its [`Reference`]'s files
 //! never call.
 
 /// Makes a method of [`Typer`] a [`Definition::Rule`]. It may take its arguments as an array.
