@@ -104,6 +104,7 @@ class View:
     reference_sql: str
     columns: Scope
     row_estimate: int
+    is_volatile: bool
 
 
 def generate_views(seed: int) -> list[View]:
@@ -112,7 +113,10 @@ def generate_views(seed: int) -> list[View]:
     for index in range(VIEW_COUNT):
         generator = _QueryGenerator(Chooser(Random(f"{seed} view {index}")), views)
         query = generator.generate_query(Budget(1, MIN_ROW_BUDGET * 4))
-        views.append(View(f"v{index}", *_split_texts(query.sql), query.columns, query.row_estimate))
+        volatile_names = {"random", *(view.name for view in views if view.is_volatile)}
+        is_volatile = not volatile_names.isdisjoint(re.findall(r"\w+", query.sql))
+        texts = _split_texts(query.sql)
+        views.append(View(f"v{index}", *texts, query.columns, query.row_estimate, is_volatile))
     return views
 
 
@@ -316,7 +320,9 @@ class _QueryGenerator:
         return self._add_alias(table.name, columns, table.row_count)
 
     def _list_views(self, budget: Budget) -> list[View]:
-        return [view for view in self._views if view.row_estimate <= budget.row_count]
+        views = [view for view in self._views if view.row_estimate <= budget.row_count]
+        # Shoal refuses a volatile `WITH` query that reads an outer column.
+        return [view for view in views if not (view.is_volatile and self._outer_columns)]
 
     def _generate_view(self, budget: Budget) -> Relation:
         view = self._chooser.choose(self._list_views(budget))
