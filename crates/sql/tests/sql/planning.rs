@@ -143,7 +143,10 @@ async fn values_that_cannot_be_exact_are_refused() {
             format!("SELECT sum(x) FROM (VALUES ({large}), ({large}), ({large}), ({large})) t(x)"),
             ErrorKind::NumericOverflow,
         ),
-        (format!("SELECT x * x * x FROM (VALUES ({large})) t(x)"), ErrorKind::NumericOverflow),
+        (
+            format!("SELECT (x + 1) * (x + 1) FROM (VALUES ({large})) t(x)"),
+            ErrorKind::NumericOverflow,
+        ),
         ("SELECT to_char(now(), 'RM')".to_owned(), ErrorKind::Unsupported),
         ("SELECT DATE '01/02/2024'".to_owned(), ErrorKind::InvalidDatetime),
         ("SELECT \"pg.extract\"(1, 2)".to_owned(), ErrorKind::UndefinedFunction),
