@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast::{self, ArrayElemTypeDef};
 use itertools::Itertools;
 use pgwire::api::Type;
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_functions::decimals::{CONVERT, NUMERIC};
+use shoal_functions::decimals::{CONVERT, NUMERIC, contains_numeric};
 use shoal_sql::convert_error;
 
 use crate::memory::reserve_bytes;
@@ -286,6 +286,14 @@ impl Value {
         // Arrow does not know the encoding of a number with its own scale.
         match *data_type == NUMERIC || scalar.data_type() == NUMERIC {
             true => convert_numeric(scalar),
+            false
+                if [&scalar.data_type(), data_type].into_iter().any(contains_numeric)
+                    && !scalar.data_type().equals_datatype(data_type) =>
+            {
+                datafusion::common::not_impl_err!(
+                    "a catalog query cannot convert the numeric fields of a row or a map"
+                )
+            }
             false => scalar.cast_to(data_type),
         }
         .map_err(convert_error)

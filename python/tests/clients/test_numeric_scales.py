@@ -92,6 +92,13 @@ def test_scale_passes_through_operators(connection, reference_connection, query)
         assert actual == expected, expression
 
 
+def test_catalog_query_keeps_the_scale_of_each_value(connection, reference_connection):
+    sql = """SELECT typlen / 8.0 = 0.5, typlen / 8.0 IN (0.5, 1), typlen / 3.0 > 1,
+        ARRAY[typlen / 3.0, 1], (CASE WHEN typlen = 4 THEN 1.5 ELSE 2.25 END)::text
+        FROM pg_type WHERE typname = 'int4'"""
+    assert connection.execute(sql).fetchall() == reference_connection.execute(sql).fetchall()
+
+
 # The last fallback divides by zero in the rows that do not reach it.
 @pytest.mark.parametrize(
     ("fallback", "depth"), [("0", 9), ("NULL, id", 6), ("1 / (1 - id % 2)", 6)]
