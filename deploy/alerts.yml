@@ -33,7 +33,7 @@ groups:
         expr: (sum(shoal_node_ready) or vector(0)) < 0.9 * count(up{job="shoal"})
         for: 2m
         annotations:
-          summary: Over 10% of the nodes are down, slow, draining or cut off from the ledger.
+          summary: Over 10% of the nodes are down, slow, draining or cut off from a store that serves the others.
       - alert: ShoalMembershipSplit
         expr: min(shoal_cluster_members) < count(shoal_cluster_members)
         for: 2m

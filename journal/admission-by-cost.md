@@ -1,0 +1,35 @@
+# Admission that knows the cost
+
+## Problem
+
+Admission learns only from finished queries, so it admits too many after a rise of all costs, on saturated links and in a
+cold overload. At six times the capacity, it also refused 99% of the heaviest template.
+
+## What was tried, and not kept
+
+- **Pace.** A worker divides the recent occupancy of its threads and fetch slots by the estimated time of the work that it
+  has done, running batches included. It replaced the median error of finished queries.
+- **Cold bytes.** Cost reports name the files that a query was the first to read. Other files cost 5 ns a byte more.
+- **Bursts only.** The 16 queries that are admitted whatever their cost must arrive within 0.1 s.
+
+Simulated p99 of admitted queries in seconds: the median and the worst of six seeds.
+
+| Case | Before | Pace | Pace and cold bytes | All three |
+|---|---|---|---|---|
+| Costs rise tenfold, 4 nodes | 5.5, 6.5 | 5.3, 6.4 | 5.1, 6.2 | 5.1, 6.2 |
+| The same, 12 nodes | 4.4, 5.1 | 4.8, 6.7 | 5.1, 6.1 | |
+| Saturated links | 7.3, 14.6 | 6.1, 8.7 | 7.3, 9.3 | 7.3, 9.3 |
+| Cold start at five times the capacity | 9.3, 10.1 | 8.4, 9.6 | 7.9, 10.0 | 5.6, 6.2 |
+| Compaction of all large files | 2.3, 3.0; 0.9% refused | 2.1, 2.5; 0.6% | 2.7, 3.2; 5.3% | 2.4, 3.0; 4.7% |
+
+None brought a failing case under 3 s, and each adds ways to refuse wrongly. Two causes are likely, and neither was verified. Every query that
+arrives before the first one ends is charged for the same cold files. And the queue fills before the first batches
+show the new costs, after which lighter queries keep overtaking the heavy ones that were admitted. So the order of work
+may need to change, rather than admission.
+
+## Kept
+
+- A shape that has had no turn for 10 s is judged like the lightest. At six times the capacity the worst template's refusals went from 99% to
+  96%, those of all queries from 29% to 35%, and p99 from 1,697 to 1,758 ms. At three times, nothing changed. These runs had the
+  median error switched off on both sides.
+- `shoal_demand_threads` sums the estimates of admitted and refused queries.
