@@ -61,7 +61,8 @@ and each zone caches the data itself.
 - **Groups within zones still sent 44 to 68% of the bytes across** on 24 and 48 nodes. The first guess, that large scans widen their group, changed
   nothing. The cause was that a shuffle's buckets were spread over wider groups.
 - **A zone behind slow links was not excluded** at first (3.3 s). Half of a healthy node's partners are in it, so the median round
-  trip that it reported was slow too, and the slow nodes looked typical. It now reports the lower quartile.
+  trip that it reported was slow too, and the slow nodes looked typical. It now reports the lower quartile if its partners are in two zones.
+  Doing that always raised the worst of ten seeds from 3 to 9 wrong verdicts on congested links; it is now 5.
 - **Finding out once a second whether a ledger fault is local** left a withdrawn node ready for some seconds. The first
   comparison now precedes the withdrawal.
 - **The simulator's new test first required 1.5 s and no refusal,** which the seed's burst breaks even with a zone that is

@@ -125,6 +125,8 @@ pub(crate) struct Health {
     pub(crate) is_needed: bool,
     /// The number of peers that are probed in turn.
     pub(crate) peer_count: usize,
+    /// The number of their failure domains.
+    pub(crate) domain_count: usize,
 }
 
 impl Health {
@@ -233,8 +235,11 @@ impl Health {
     fn update_verdict(&mut self, now: Instant) {
         self.measurements = Measurements([
             summarize_samples(self.slowdowns.iter(), 50),
-            // Half of the samples may be of one slow peer or zone.
-            summarize_samples(self.list_round_trips(), 25),
+            // One slow peer or zone of two would move the median.
+            summarize_samples(
+                self.list_round_trips(),
+                if self.domain_count == 2 { 25 } else { 50 },
+            ),
             summarize_samples(self.store_latencies.iter(), 50),
         ]);
         let share = if self.is_slow() { RECOVERY_SHARE } else { 1.0 };

@@ -199,6 +199,7 @@ impl HealthProber {
         self.health.is_needed = !context.peers.can_spare_node(context.node_id);
         let partners = context.peers.list_partners();
         self.health.peer_count = partners.len();
+        self.health.domain_count = context.peers.count_partner_domains();
         let index = (context.node_id.0 >> 1) + self.probe_count;
         if let Some(index) = index.checked_rem(partners.len() as u64) {
             self.send_probe(context, partners[index as usize], self.next_peer_probe_at);

@@ -303,6 +303,11 @@ impl Peers {
         first.clone().chain(second.filter(|&id| first.clone().all(|other| other != id))).collect()
     }
 
+    pub(crate) fn count_partner_domains(&self) -> usize {
+        let partners = self.pools.iter().flat_map(|pool| &pool.partners);
+        BTreeSet::from_iter(partners.map(Peer::get_failure_domain)).len()
+    }
+
     /// Notes that `driver` offered this node the tasks of a dashboard.
     pub(crate) fn record_driver(&mut self, driver: NodeId, now: Instant) {
         let class = WorkloadClass::Dashboard;
