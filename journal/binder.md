@@ -38,4 +38,5 @@ by the query's conditions: those that cannot fail should pass it.
 ## Plans
 
 `EXPLAIN` of the dashboard, join and analyst templates on a lake of 600,000 shipments had the same stages, joins and scans as at `7cca302`,
-and mostly fewer projections. The exceptions came from `numeric`: see its journal entry.
+and mostly fewer projections. The exception is `above_scalar_subquery`: its comparison with an average is a filter above an outer join,
+where it was the condition of an inner one. CPU time was not compared.

@@ -47,7 +47,9 @@ impl Binder<'_> {
                     index = self.find_output_index(outputs, &name)?;
                 }
             }
-            ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(text, _), .. }) => {
+            ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(text, _), .. })
+                if text.bytes().all(|it| it.is_ascii_digit()) =>
+            {
                 let position =
                     text.parse::<usize>().ok().filter(|it| (1..=outputs.len()).contains(it));
                 let position = position.ok_or_else(|| {

@@ -4,6 +4,7 @@ use std::mem;
 use std::sync::Arc;
 
 use datafusion::common::Result;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::functions_window::expr_fn::{rank, row_number};
 use datafusion::logical_expr::{
     Distinct, DistinctOn, Expr, ExprFunctionExt, Limit, LogicalPlan, SortExpr, lit,
@@ -16,7 +17,9 @@ use shoal_functions::error::wrap_error;
 use super::keys::Targets;
 use super::scope::{Clause, FromItem, any_reference};
 use super::{Binder, BoundQuery, CallKind, OutputColumn, create_invalid_error};
-use crate::optimize::plans::{add_filter, add_sort, add_window, create_projection, list_columns};
+use crate::optimize::plans::{
+    add_filter, add_sort, add_window, create_projection, get_subquery, list_columns,
+};
 use crate::optimize::rewrite_large_counts;
 use crate::types::keys::get_sort_key;
 use crate::types::{SqlType, create_unsupported_error};
@@ -146,21 +149,32 @@ impl Binder<'_> {
 
     fn check_distinct_order(&self, ordering: &Ordering, targets: &Targets) -> Result<()> {
         let outputs = (0..targets.output_count).map(|index| targets.get_expr(index)).collect_vec();
-        // As an extension, a key can be computed from the selected columns.
-        let is_determined = |key: &SortKey| {
-            let expr = targets.get_expr(key.target_index);
-            let is_missing = |column: &_| {
-                self.get_scope().has_column(column)
-                    && outputs.iter().all(|it| it.try_as_col() != Some(column))
-            };
-            key.target_index < targets.output_count
-                || !expr.is_volatile() && !any_reference(expr, is_missing)
-        };
+        let is_determined =
+            |key: &SortKey| self.is_computed_from(targets.get_expr(key.target_index), &outputs);
         if ordering.keys.iter().all(is_determined) {
             return Ok(());
         }
         let message = "for SELECT DISTINCT, ORDER BY expressions must appear in select list";
         Err(create_invalid_error(message))
+    }
+
+    /// As an extension, a sort key of `SELECT DISTINCT` can be an expression of the `outputs`.
+    fn is_computed_from(&self, key: &Expr, outputs: &[&Expr]) -> bool {
+        let reads_input = |node: &Expr| {
+            (node.try_as_col().is_some() || get_subquery(node).is_some())
+                && any_reference(node, |column| {
+                    self.get_scope().has_column(column)
+                        && outputs.iter().all(|it| it.try_as_col() != Some(column))
+                })
+        };
+        let outcome = key.apply(|node| {
+            Ok(match node {
+                _ if outputs.contains(&node) => TreeNodeRecursion::Jump,
+                _ if node.is_volatile_node() || reads_input(node) => TreeNodeRecursion::Stop,
+                _ => TreeNodeRecursion::Continue,
+            })
+        });
+        outcome.is_ok_and(|it| it != TreeNodeRecursion::Stop)
     }
 
     /// Binds the `ORDER BY` of a set operation, of `VALUES` or of a query in parentheses.

@@ -5,7 +5,7 @@ use std::mem;
 use std::sync::Arc;
 
 use arrow::datatypes::Field;
-use datafusion::common::{DFSchema, Result, TableReference};
+use datafusion::common::{DFSchema, Result, ScalarValue, TableReference};
 use datafusion::functions_aggregate::expr_fn::array_agg;
 use datafusion::logical_expr::{
     Aggregate, Expr, LogicalPlan, Subquery, SubqueryAlias, Values, ident,
@@ -123,7 +123,17 @@ impl Binder<'_> {
             SetExpr::SetOperation { left, op, set_quantifier, right } => {
                 let left = self.bind_body(left, Consumer::SetOperation)?;
                 let right = self.bind_body(right, Consumer::SetOperation)?;
-                self.bind_set_operation(*op, *set_quantifier, [left, right])
+                let null = Bound::from_value(ScalarValue::Null);
+                let pairs = left.columns.iter().zip(&right.columns);
+                let null_indexes =
+                    pairs.positions(|it| it.0.value == null && it.1.value == null).collect_vec();
+                let mut result = self.bind_set_operation(*op, *set_quantifier, [left, right])?;
+                // As in Trino and Spark, a later operand can decide the type of a column of NULLs.
+                for index in null_indexes.into_iter().filter(|_| consumer == Consumer::SetOperation)
+                {
+                    result.columns[index].value = null.clone();
+                }
+                Ok(result)
             }
             _ => Err(create_unsupported_error(format!("the query {body}"))),
         })
