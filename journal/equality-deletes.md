@@ -1,0 +1,16 @@
+# Extending cached equality deletes
+
+**Problem.** A new data file has no delete mask, so it decoded its partition's whole group of delete files, whose cache key changes with every commit.
+At `7cca302`, 1,200 delete files were decoded 638,659 times on three nodes.
+
+**Options,** compared by reasoning only.
+
+- One table for each file: a row costs one probe for each file.
+- Aligned blocks of powers of two: even a table without new commits gets several tables to probe.
+- Copying the one table at each commit: quadratic in keys.
+- **Chosen:** the longest cached prefix keeps its runs, the new files form one more, and a run is merged into the next while it has at most twice its keys.
+  A cold group is one run.
+
+**Result.** Twelve commits cause twelve decodings (`test_each_equality_delete_file_is_decoded_once`). The run with 1,200 commits was not repeated.
+
+**Limits.** Simultaneous queries at different snapshots may both decode a new file. A group that exceeds the cache is decoded again for each new data file.
