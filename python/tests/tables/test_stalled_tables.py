@@ -56,3 +56,39 @@ def test_stalled_table_does_not_block_another_table(binary_directory, stand_in, 
             assert healthy_query.result(HEALTHY_QUERY_TIMEOUT_SECONDS) == [(1,)]
         finally:
             may_continue.set()
+
+
+def test_stalled_read_of_one_version_does_not_block_a_later_version(
+    binary_directory, stand_in, tmp_path
+):
+    bucket, filesystem = f"lake-{secrets.token_hex(4)}", stand_in.create_filesystem()
+    stand_in.create_bucket(bucket)
+    is_stalled, may_continue = threading.Event(), threading.Event()
+
+    def commit_version(version: int) -> None:
+        document = {"format-version": 1, "schema": {"type": "struct", "fields": []}}
+        path = f"{bucket}/db/t/metadata/v{version}.metadata.json"
+        with filesystem.open_output_stream(path) as output:
+            output.write(json.dumps(document).encode())
+
+    def stall_request(request) -> None:
+        if request.path.endswith("/v1.metadata.json"):
+            is_stalled.set()
+            may_continue.wait()
+
+    with (
+        run_s3_proxy(stand_in, stall_request) as proxy,
+        LocalNodes(binary_directory, tmp_path) as nodes,
+        ThreadPoolExecutor() as executor,
+    ):
+        node = start_node_with_catalog(nodes, f"s3://{bucket}", proxy)
+        try:
+            commit_version(1)
+            stalled_query = executor.submit(run_query, node, "SELECT count(*) FROM db.t")
+            wait_until(is_stalled.is_set)
+            commit_version(2)
+            later_query = executor.submit(run_query, node, "SELECT count(*) FROM db.t")
+            assert later_query.result(HEALTHY_QUERY_TIMEOUT_SECONDS) == [(0,)]
+        finally:
+            may_continue.set()
+        assert stalled_query.result() == [(0,)]
