@@ -99,3 +99,16 @@ def test_partition_column_is_not_rounded_beside_a_decimal(connection, condition,
 def test_partition_column_is_compared_with_20_digits(connection, template):
     sql = f"SELECT id FROM db.trackers {template.format(89490200001234567891)}"
     assert connection.execute(sql).fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize(
+    ("sql", "text"),
+    [
+        ("SELECT x = %b FROM (VALUES (DATE '2024-03-01')) t (x)", "2024-03-01"),
+        ("SELECT x > %b FROM (VALUES (10)) t (x)", "9"),
+        ("SELECT x IN (%b, 3) FROM (VALUES (10)) t (x)", "10"),
+        ("SELECT x < %b FROM (VALUES (1.00::numeric(5, 2))) t (x)", "1.004"),
+    ],
+)
+def test_parameter_that_is_declared_as_text_converts(connection, sql, text):
+    assert connection.execute(sql, [text], prepare=True).fetchall() == [(True,)]

@@ -92,6 +92,8 @@ impl Typer {
         let element_type = value.sql_type.get_element_type();
         element_type.as_ref().unwrap_or(&value.sql_type).kind != Kind::Text
             || value.sql_type.modifier == Modifier::PartitionValue
+            // Drivers declare every string as text, as JDBC does for `setString`.
+            || self.is_parameter_value(value)
             // The elements are string literals or untyped parameters.
             || element_type.is_some_and(|it| it.data_type == DataType::Utf8) && is_constant(&value.expr)
             // Spark casts the text. Some columns of the system catalogs are numbers only in PostgreSQL.
@@ -106,7 +108,8 @@ impl Typer {
         value: &Bound,
         other: &SqlType,
     ) -> Result<Option<Bound>> {
-        if !value.is_unknown() || self.get_literal_text(value).is_none() {
+        let is_convertible = value.is_unknown() || self.is_parameter_value(value);
+        if !is_convertible || self.get_literal_text(value).is_none() {
             Ok(None)
         } else if other.kind == Kind::Decimal {
             self.convert_to_decimal(value.clone()).map(Some)
