@@ -22,6 +22,8 @@ def node(binary_directory, tmp_path_factory):
         "SELECT a = b FROM (SELECT 1 a) x JOIN (SELECT 1 b) y CROSS JOIN (SELECT 1 c) z ON a = c",
         "SELECT CASE WHEN n = 0 THEN true ELSE (WITH c AS MATERIALIZED (SELECT 1 / m AS q FROM"
         " generate_series(0, 0) u (m)) SELECT q = 1 FROM c) END FROM generate_series(0, 0) t (n)",
+        "SELECT (WITH c AS (SELECT random() < 2 + n AS b) SELECT b FROM c)"
+        " FROM generate_series(0, 0) t (n)",
     ],
     ids=[
         "row_comparison_with_all",
@@ -29,6 +31,7 @@ def node(binary_directory, tmp_path_factory):
         "date_with_z",
         "nested_cross_join",
         "untaken_with_query",
+        "correlated_volatile_with_query",
     ],
 )
 def test_rare_syntax_is_accepted(node, sql):
