@@ -40,3 +40,19 @@ by the query's conditions: those that cannot fail should pass it.
 `EXPLAIN` of the dashboard, join and analyst templates on a lake of 600,000 shipments had the same stages, joins and scans as at `7cca302`,
 and mostly fewer projections. The exception is `above_scalar_subquery`: its comparison with an average is a filter above an outer join,
 where it was the condition of an inner one. CPU time was not compared.
+
+## Build time and CPU
+
+At `c945595`, a clean release build took 4 min 49 s and 86 CPU-minutes on 32 cores, beside a debug build of 73 s.
+
+The mixed benchmark ran alternately with `7cca302`, beside tests: 6 million shipments, three nodes of 4 threads, 1,000 queries a
+minute for 40 s, no fault. All queries were answered, and 100 answers of each run matched DuckDB.
+
+| CPU ms a query | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| `7cca302` | 92.2 | 94.9 | 97.6 |
+| `c945595` | 94.7 | 94.4 | 90.2 |
+
+One regression is open. 60 `WITH` queries that each add 110 terms got `57014` after 14 s at a `statement_timeout` of 1 s, against
+1.1 s before. A stack sample was in DataFusion's `TypeCoercion`, which checks no deadline. The binder already knows every type, so
+the fix is to apply that rule to one operator at a time, or to drop it.
