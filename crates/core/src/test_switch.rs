@@ -30,6 +30,10 @@ pub enum TestSwitch {
     BroadcastLeft,
     /// The same for the right input.
     BroadcastRight,
+    /// No join uses a join index.
+    NoJoinIndexes,
+    /// Every join that can use a join index does, however small its inputs are.
+    ForceJoinIndexes,
     /// Scans skip no manifest, file or row group.
     NoPruning,
     /// No table data and no result is cached.
@@ -58,6 +62,8 @@ const NAMES: &[(&str, TestSwitch)] = &[
     ("estimate-joins", TestSwitch::EstimateJoins),
     ("broadcast-left", TestSwitch::BroadcastLeft),
     ("broadcast-right", TestSwitch::BroadcastRight),
+    ("no-join-indexes", TestSwitch::NoJoinIndexes),
+    ("force-join-indexes", TestSwitch::ForceJoinIndexes),
     ("no-pruning", TestSwitch::NoPruning),
     ("no-caches", TestSwitch::NoCaches),
     ("no-fusion", TestSwitch::NoFusion),
