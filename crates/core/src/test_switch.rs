@@ -38,6 +38,10 @@ pub enum TestSwitch {
     NoPruning,
     /// No table data and no result is cached.
     NoCaches,
+    /// Every query is optimised, and every fragment decoded, from the start.
+    NoPlanTemplates,
+    /// Every query runs, even if an identical one is running or has just finished.
+    NoQuerySharing,
     /// DataFusion's operators run where a fused scan, filter and aggregate could.
     NoFusion,
     /// Every Parquet column is decoded to an Arrow array first.
@@ -66,6 +70,8 @@ const NAMES: &[(&str, TestSwitch)] = &[
     ("force-join-indexes", TestSwitch::ForceJoinIndexes),
     ("no-pruning", TestSwitch::NoPruning),
     ("no-caches", TestSwitch::NoCaches),
+    ("no-plan-templates", TestSwitch::NoPlanTemplates),
+    ("no-query-sharing", TestSwitch::NoQuerySharing),
     ("no-fusion", TestSwitch::NoFusion),
     ("no-direct-decoding", TestSwitch::NoDirectDecoding),
     ("duplicate-tasks", TestSwitch::DuplicateTasks),
