@@ -38,7 +38,7 @@ const MAX_BODY_BYTES: usize = 8 * shoal_sql::MAX_SQL_BYTES;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// A shorter body of known size fits in one packet.
-const MIN_COMPRESSED_BYTES: u16 = 1024;
+const MIN_COMPRESSED_BYTES: u64 = 1024;
 
 type Service = State<Arc<dyn QueryService>>;
 
