@@ -36,6 +36,8 @@ pub enum TestSwitch {
     ForceJoinIndexes,
     /// Scans skip no manifest, file or row group.
     NoPruning,
+    /// Scans build no value indexes.
+    NoValueIndexes,
     /// No table data and no result is cached.
     NoCaches,
     /// Every query is optimised, and every fragment decoded, from the start.
@@ -69,6 +71,7 @@ const NAMES: &[(&str, TestSwitch)] = &[
     ("no-join-indexes", TestSwitch::NoJoinIndexes),
     ("force-join-indexes", TestSwitch::ForceJoinIndexes),
     ("no-pruning", TestSwitch::NoPruning),
+    ("no-value-indexes", TestSwitch::NoValueIndexes),
     ("no-caches", TestSwitch::NoCaches),
     ("no-plan-templates", TestSwitch::NoPlanTemplates),
     ("no-query-sharing", TestSwitch::NoQuerySharing),
