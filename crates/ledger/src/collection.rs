@@ -2,7 +2,8 @@
 //!
 //! A key and its modification time show whether it has expired, so no manifest is read. Each page
 //! of a listing is deleted before the next is requested, so the store itself holds the progress.
-//! Nothing has to be written first, so collection also frees a store that is full.
+//! Only a manifest without a row in the query log needs a write first, so collection also frees a
+//! store that is full.
 
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
-use shoal_core::{ErrorKind, QueryId, Result};
+use shoal_core::{Error, ErrorKind, QueryId, Result};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::idempotency::BINDING_MARGIN;
@@ -19,8 +20,6 @@ use crate::{Ledger, ListEntry, Lookup, MIN_RETENTION, PAGE_SIZE, Period, StoreTi
 
 /// Objects are deleted this long after their retention, so that they have expired for every node.
 pub(crate) const DELETION_DELAY: Duration = Duration::from_secs(20);
-/// A query log that cannot be written keeps expired manifests for this long.
-const MAX_LOG_DELAY: Duration = Duration::from_hours(24);
 const DIRECTORY_CONCURRENCY: usize = 4;
 pub(crate) const READ_CONCURRENCY: usize = 16;
 /// A sampling ends at a full page with less garbage than this.
@@ -29,6 +28,9 @@ const MIN_SAMPLED_GARBAGE: usize = PAGE_SIZE / 20;
 /// The query log, which gets each query before its manifest is deleted.
 #[async_trait]
 pub trait ManifestLog: Sync {
+    /// Returns those of `query_ids` that need a row and have none. It writes nothing.
+    async fn list_unlogged(&self, query_ids: Vec<QueryId>) -> Result<Vec<QueryId>>;
+
     /// Succeeds once the log has the row of each of `query_ids` that has a manifest.
     async fn log_queries(&self, query_ids: Vec<QueryId>) -> Result<()>;
 }
@@ -36,6 +38,10 @@ pub trait ManifestLog: Sync {
 /// No log.
 #[async_trait]
 impl ManifestLog for () {
+    async fn list_unlogged(&self, _: Vec<QueryId>) -> Result<Vec<QueryId>> {
+        Ok(Vec::new())
+    }
+
     async fn log_queries(&self, _: Vec<QueryId>) -> Result<()> {
         Ok(())
     }
@@ -50,10 +56,15 @@ impl Ledger {
         log: &dyn ManifestLog,
     ) -> Result<()> {
         // A collection outlasts the time for which a refused write marks the store as full.
-        let log = if self.store.is_full() { &() } else { log };
-        // A query's files are garbage only once its manifest is gone.
-        let manifests = self.collect_periods(keys::RESULTS, log).await;
-        let files = self.collect_periods(keys::FILES, log).await;
+        let was_full = self.store.is_full();
+        let mut manifests = self.collect_periods(keys::RESULTS, log, !was_full).await;
+        let files = self.collect_periods(keys::FILES, log, false).await;
+        if manifests.is_err() && (was_full || self.store.is_full()) {
+            // Rows are smaller than their manifests, so this space suffices to start freeing more.
+            _ = self.store.delete(&[keys::RESERVED_SPACE.to_owned()]).await;
+            manifests = self.collect_periods(keys::RESULTS, log, true).await;
+            self.reserve_space().await;
+        }
         let bindings = self.collect_by_sampling(keys::BINDINGS, |entry| async move {
             let lifetime = local_retention.saturating_add(BINDING_MARGIN);
             Ok(self.measure_elapsed(entry.modified_at) >= lifetime
@@ -62,14 +73,19 @@ impl Ledger {
         manifests.and(files).and(bindings.await).and(self.collect_remnants(local_retention).await)
     }
 
-    async fn collect_periods(&self, root: &str, log: &dyn ManifestLog) -> Result<()> {
+    async fn collect_periods(
+        &self,
+        root: &str,
+        log: &dyn ManifestLog,
+        may_append: bool,
+    ) -> Result<()> {
         let mut names = self.store.list_directories(root).await?;
         names.sort_by_cached_key(|name| xxh3_64_with_seed(name.as_bytes(), self.node_id.0));
         let collections = stream::iter(names).map(|name| async move {
             let directory = format!("{root}/{name}");
             match Period::parse_name(&name) {
                 Some(period) if self.has_period_expired(period, period.get_end()) => {
-                    self.collect_period(&directory, period, log).await
+                    self.collect_period(&directory, period, log, may_append).await
                 }
                 None if root == keys::RESULTS && name.len() == 1 => {
                     self.collect_legacy_results(&directory).await
@@ -94,20 +110,19 @@ impl Ledger {
         directory: &str,
         period: Period,
         log: &dyn ManifestLog,
+        may_append: bool,
     ) -> Result<()> {
         let is_expired = |entry: &ListEntry| self.has_period_expired(period, entry.modified_at);
         let is_marked = !self.store.is_full() && self.write_deletion_mark(period).await.is_ok();
         self.store.remove_partial_writes(directory, is_expired).await;
         let mut pages = pin!(self.store.list_pages(directory, String::new()));
+        let mut result = Ok(());
         while let Some(mut page) = pages.try_next().await? {
             page.retain(is_expired);
             if directory.starts_with(keys::FILES) {
-                self.retain_unused_files(&mut page).await;
-            } else if let Err(error) = log.log_queries(keys::parse_manifest_ids(&page)).await
-                && !self.store.is_full()
-                && !self.has_period_expired(period, period.get_end() + MAX_LOG_DELAY)
-            {
-                return Err(error);
+                self.retain_unused_files(&mut page, period).await;
+            } else {
+                result = result.and(retain_logged_manifests(&mut page, log, may_append).await);
             }
             self.delete_keys(page.into_iter().map(|entry| entry.key).collect()).await?;
         }
@@ -115,20 +130,20 @@ impl Ledger {
         if !is_marked && !self.store.is_full() {
             _ = self.write_deletion_mark(period).await;
         }
-        Ok(())
+        result
     }
 
     /// The accept record is read first, because it is deleted only after the manifest exists.
-    async fn retain_unused_files(&self, files: &mut Vec<ListEntry>) {
+    async fn retain_unused_files(&self, files: &mut Vec<ListEntry>, period: Period) {
         let parse_id = |file: &ListEntry| keys::parse_file_query_id(&file.key);
         let query_ids: BTreeSet<_> = files.iter().filter_map(parse_id).collect();
         let checks = stream::iter(query_ids).map(|query_id| async move {
-            for key in [keys::format_accept(query_id), keys::format_manifest(query_id)] {
-                if self.store.get_modification_time(&key).await != Ok(None) {
-                    return None;
-                }
+            if self.store.get_modification_time(&keys::format_accept(query_id)).await != Ok(None) {
+                return None;
             }
-            Some(query_id)
+            let manifest_key = keys::format_manifest(query_id);
+            let committed_at = self.store.get_modification_time(&manifest_key).await.ok()?;
+            committed_at.is_none_or(|it| self.has_period_expired(period, it)).then_some(query_id)
         });
         let unused_ids: BTreeSet<_> = checks.buffered(READ_CONCURRENCY).collect().await;
         files.retain(|file| unused_ids.contains(&parse_id(file)));
@@ -215,4 +230,25 @@ impl Ledger {
         }
         Ok(())
     }
+}
+
+/// Removes from `page` the manifests that have no row in `log`, after trying to add those rows if
+/// `may_append` is set. Returns an error if it removed any.
+async fn retain_logged_manifests(
+    page: &mut Vec<ListEntry>,
+    log: &dyn ManifestLog,
+    may_append: bool,
+) -> Result<()> {
+    let query_ids = keys::parse_manifest_ids(page);
+    let result = match may_append {
+        true => log.log_queries(query_ids.clone()).await,
+        false => Err(Error::new(ErrorKind::Unavailable, "the query log's store has no space left")),
+    };
+    if result.is_ok() {
+        return result;
+    }
+    let unlogged_ids = log.list_unlogged(query_ids.clone()).await.unwrap_or(query_ids);
+    let kept_keys: BTreeSet<_> = unlogged_ids.into_iter().map(keys::format_manifest).collect();
+    page.retain(|entry| !kept_keys.contains(&entry.key));
+    if kept_keys.is_empty() { Ok(()) } else { result }
 }

@@ -42,7 +42,7 @@ impl Ledger {
         }
     }
 
-    async fn reserve_space(&self) {
+    pub(crate) async fn reserve_space(&self) {
         if self.store.get_modification_time(keys::RESERVED_SPACE).await == Ok(None) {
             self.store.try_put(keys::RESERVED_SPACE, vec![0; RESERVED_BYTES].into()).await;
         }

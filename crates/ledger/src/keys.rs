@@ -226,6 +226,11 @@ mod tests {
         for key in ["members/00000000000000ab_127.0.0.1_7000_4_0.1.0-ab.cd", "retentions/60"] {
             assert!(is_own(key, 0) && !is_own(key, 1), "{key}");
         }
+        let format_3_id = crate::create_query_id(1, StoreTime(0), crate::MIN_RETENTION, 0);
+        for key in [format_manifest(format_3_id), format_result_file(format_3_id, NodeId(7), 3)] {
+            let foreign_key = key.replace(get_file_name(&key), "0.parquet");
+            assert!(is_own(&key, 100) && !is_own(&foreign_key, 100), "{key}");
+        }
         assert!(!is_own("members/_SUCCESS", 0) && !is_own(&format!("results/0/{id}.manifest"), 9));
     }
 

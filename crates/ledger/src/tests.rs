@@ -29,7 +29,7 @@ struct World {
     is_full_until_deletion: bool,
     are_creates_stalled: bool,
     are_deletions_refused: bool,
-    /// The next reads of a manifest that find none, as if they preceded its commit.
+    /// The next reads of a manifest that find none, as if its commit and cleanup followed them.
     stale_read_count: usize,
 }
 
@@ -46,6 +46,9 @@ impl RecordStore for TestStore {
         let mut world = self.world.lock();
         if key.ends_with(".manifest") && world.stale_read_count > 0 {
             world.stale_read_count -= 1;
+            if world.stale_read_count == 0 {
+                world.objects.remove(&keys::format_accept(keys::parse_file_query_id(key).unwrap()));
+            }
             return Ok(None);
         }
         Ok(world.objects.get(key).cloned())
@@ -112,7 +115,8 @@ impl RecordStore for TestStore {
     }
 
     fn is_full(&self) -> bool {
-        self.world.lock().is_full
+        let world = self.world.lock();
+        world.is_full || world.is_full_until_deletion
     }
 
     fn is_out_of_space_error(&self, error: &Error) -> bool {
@@ -266,6 +270,87 @@ fn lookup_that_is_paused_across_a_commit_finds_the_result() {
     let header = commit_slow_query(&node);
     node.store.world.lock().stale_read_count = 2;
     assert!(matches!(block_on(node.ledger.look_up(header.query_id)), Ok(Lookup::Finished(_))));
+}
+
+#[test]
+fn collection_that_is_paused_across_a_commit_keeps_the_result() {
+    let node = TestNode::start_first();
+    commit_slow_query(&node);
+    node.store.world.lock().stale_read_count = 1;
+    block_on(node.ledger.collect_garbage(MINUTE, &())).unwrap();
+    assert_eq!((node.count_objects("results"), node.count_objects("files")), (1, 1));
+}
+
+/// A query log in the ledger's store, which cannot read the manifests of `unreadable_ids`.
+struct TestLog<'a> {
+    node: &'a TestNode,
+    unreadable_ids: Vec<QueryId>,
+}
+
+#[async_trait]
+impl ManifestLog for TestLog<'_> {
+    async fn list_unlogged(&self, mut query_ids: Vec<QueryId>) -> Result<Vec<QueryId>> {
+        let world = self.node.store.world.lock();
+        query_ids.retain(|id| !world.objects.contains_key(&format!("log/{id}")));
+        Ok(query_ids)
+    }
+
+    async fn log_queries(&self, query_ids: Vec<QueryId>) -> Result<()> {
+        let mut result = Ok(());
+        for query_id in self.list_unlogged(query_ids).await? {
+            result = result.and(match self.unreadable_ids.contains(&query_id) {
+                true => Err(Error::new(ErrorKind::PermissionDenied, "the read is refused")),
+                false => self.node.store.put(&format!("log/{query_id}"), Bytes::new()).await,
+            });
+        }
+        result
+    }
+}
+
+#[test]
+fn manifest_that_cannot_be_logged_is_kept_and_keeps_no_other() {
+    let node = TestNode::start_first();
+    let query_ids = [1, 2, 3].map(|number| node.run_query(number, Some(MINUTE)));
+    let log = TestLog { node: &node, unreadable_ids: vec![query_ids[1]] };
+    node.advance_time(5 * DAY);
+
+    assert!(block_on(node.ledger.collect_garbage(MINUTE, &log)).is_err());
+    assert_eq!((node.count_objects("results"), node.count_objects("log")), (1, 2));
+    assert!(matches!(block_on(node.ledger.look_up(query_ids[1])), Ok(Lookup::Unknown)));
+
+    let log = TestLog { node: &node, unreadable_ids: Vec::new() };
+    block_on(node.ledger.collect_garbage(MINUTE, &log)).unwrap();
+    assert_eq!((node.count_objects("results"), node.count_objects("log")), (0, 3));
+}
+
+#[test]
+fn full_store_keeps_only_the_manifests_without_a_row() {
+    let node = TestNode::start_first();
+    let log = TestLog { node: &node, unreadable_ids: Vec::new() };
+    let query_ids = [1, 2].map(|number| node.run_query(number, Some(MINUTE)));
+    query_ids.iter().for_each(|&id| _ = node.write_file(id).unwrap());
+    block_on(log.log_queries(vec![query_ids[0]])).unwrap();
+    node.advance_time(5 * DAY);
+
+    for (is_full, expected_counts) in [(true, [1, 0, 1]), (false, [0, 0, 2])] {
+        node.store.world.lock().is_full = is_full;
+        assert_eq!(block_on(node.ledger.collect_garbage(MINUTE, &log)).is_err(), is_full);
+        assert_eq!(["results", "files", "log"].map(|it| node.count_objects(it)), expected_counts);
+    }
+}
+
+#[test]
+fn store_that_is_full_of_unlogged_manifests_is_freed_through_its_reserved_space() {
+    let node = TestNode::start_first();
+    let log = TestLog { node: &node, unreadable_ids: Vec::new() };
+    node.run_query(1, Some(MINUTE));
+    node.advance_time(HOUR);
+    node.store.world.lock().is_full_until_deletion = true;
+
+    block_on(node.ledger.collect_garbage(MINUTE, &log)).unwrap();
+
+    assert_eq!((node.count_objects("results"), node.count_objects("log")), (0, 1));
+    assert!(node.store.world.lock().objects.contains_key(keys::RESERVED_SPACE));
 }
 
 #[test]
@@ -452,6 +537,26 @@ fn result_of_format_1_is_kept_for_the_longest_recorded_retention() {
     node.advance_time(MINUTE);
     assert!(!node.is_readable(query_id));
     assert_eq!(node.count_objects("results"), 0);
+}
+
+#[test]
+fn results_of_formats_1_and_2_expire_by_their_own_rules_also_in_a_full_store() {
+    let node = TestNode::start_first();
+    let checksum = xxhash_rust::xxh3::xxh3_64([2u64, 60].map(u64::to_le_bytes).as_flattened());
+    let format_2_bits = u128::from(checksum as u32) << 84 | 60 << 64 | 2;
+    let [format_1_id, format_2_id] = [1, format_2_bits].map(|bits| node.run_query(bits, None));
+    node.store.world.lock().is_full = true;
+
+    node.advance_time(HOUR - MINUTE);
+    assert!(node.is_readable(format_1_id) && node.is_readable(format_2_id));
+    node.advance_time(2 * MINUTE);
+    assert!(!node.is_readable(format_2_id) && node.count_objects("results") == 1);
+    node.advance_time(1000 * DAY);
+    assert!(node.is_readable(format_1_id), "no node has recorded a retention");
+
+    let record = StoredObject { bytes: Bytes::new(), modified_at: StoreTime(0) };
+    node.store.world.lock().objects.insert("retentions/60".to_owned(), record);
+    assert!(!node.is_readable(format_1_id) && node.count_objects("results") == 0);
 }
 
 #[test]

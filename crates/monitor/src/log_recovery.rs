@@ -4,21 +4,19 @@
 //! are deleted. The second comparison makes the log complete, and the first only makes it timely.
 
 use std::collections::{BTreeMap, HashSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
-use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use shoal_core::{ErrorKind, QueryId, Result};
-use shoal_ledger::{ManifestLog, PAGE_SIZE, Period, StoreTime};
+use shoal_core::{QueryId, Result};
+use shoal_ledger::{ManifestLog, Period, StoreTime};
 use tokio::time::sleep;
 
-use crate::log_files::{SPOOL_DIRECTORY, Series, Spool, convert_store_time};
+use crate::QueryLog;
+use crate::log_files::{SPOOL_DIRECTORY, Spool, convert_store_time};
 use crate::log_rows::LogRows;
 use crate::query_log::{APPEND_TIMEOUT, WRITE_INTERVAL};
-use crate::{QueryLog, QueryRecord};
 
 /// A node knows the members of its cluster by this time after its start.
 const FIRST_RECOVERY_DELAY: Duration = Duration::from_secs(2);
@@ -28,7 +26,7 @@ const CURSOR_NAME: &str = "_cursor";
 const FORMAT_2_SPOOL_DIRECTORY: &str = "_spool";
 /// A spool of format 2 of this age has no node of that format left to recover it.
 const FORMAT_2_SPOOL_LIFETIME: Duration = Duration::from_mins(5);
-const READ_CONCURRENCY: usize = 16;
+pub(crate) const READ_CONCURRENCY: usize = 16;
 /// The rows of spools are appended once they take this much memory.
 const SPOOL_BATCH_BYTES: usize = 16 << 20;
 
@@ -43,15 +41,17 @@ struct Cursor {
 
 #[async_trait]
 impl ManifestLog for QueryLog {
+    async fn list_unlogged(&self, query_ids: Vec<QueryId>) -> Result<Vec<QueryId>> {
+        self.manifests.list_unlogged(query_ids).await
+    }
+
     async fn log_queries(&self, query_ids: Vec<QueryId>) -> Result<()> {
-        let by_series = query_ids.into_iter().filter_map(|id| Some((Series::from_id(id)?, id)));
-        let mut result = Ok(());
-        for (series, query_ids) in by_series.into_group_map() {
-            if series.is_retained(self.get_today()) {
-                result = result.and(self.complete_series(series, query_ids).await);
-            }
+        match self.list_unlogged(query_ids.clone()).await {
+            Ok(unlogged_ids) if unlogged_ids.is_empty() => return Ok(()),
+            // A member's record has more figures than a manifest.
+            _ => self.write_records(&self.monitor.list_member_ids(), APPEND_TIMEOUT).await,
         }
-        result
+        self.manifests.log_queries(query_ids).await
     }
 }
 
@@ -60,7 +60,9 @@ impl QueryLog {
         sleep(FIRST_RECOVERY_DELAY).await;
         loop {
             if self.monitor.list_member_ids().first() == Some(&self.monitor.history.get_node_id()) {
-                let spools = self.recover_spools().await.and(self.recover_format_2_spools().await);
+                let now = (self.monitor.history.get_store_time)();
+                let spools =
+                    self.recover_spools().await.and(self.recover_format_2_spools(now).await);
                 if let Err(error) = spools.and(self.compare_recent_manifests().await) {
                     tracing::warn!(%error, "cannot complete the query log from spools and manifests");
                 }
@@ -70,24 +72,24 @@ impl QueryLog {
     }
 
     async fn compare_recent_manifests(&self) -> Result<()> {
-        let path = self.files.directory.clone().join(CURSOR_NAME);
-        let stored = self.files.read_file(&path).await?;
+        let path = self.manifests.files.directory.clone().join(CURSOR_NAME);
+        let stored = self.manifests.files.read_file(&path).await?;
         let cursor: Option<Cursor> = stored.and_then(|it| postcard::from_bytes(&it).ok());
         let cursor = cursor.unwrap_or_default();
         let limit = (self.monitor.history.get_store_time)() - COMPARISON_DELAY;
         // The store's clock may have stepped back.
         let since = cursor.compared_until.min(limit);
         // A query that ends between the two listings is in both.
-        let mut running_ids = self.ledger.list_active_queries().await?;
+        let mut running_ids = self.manifests.ledger.list_active_queries().await?;
         running_ids.retain(|&id| Period::from_id(id).is_some_and(|it| it.get_end() <= limit));
-        let mut periods = self.ledger.list_periods().await?;
+        let mut periods = self.manifests.ledger.list_periods().await?;
         periods.retain(|period| since < period.get_end() && period.get_end() <= limit);
 
         let still_running: HashSet<_> = running_ids.iter().collect();
         let ended_ids = cursor.running_ids.iter().filter(|id| !still_running.contains(id));
         let mut result = self.log_queries(ended_ids.copied().collect()).await;
         for &period in &periods {
-            let query_ids = self.ledger.list_finished_queries(period).await?;
+            let query_ids = self.manifests.ledger.list_finished_queries(period).await?;
             result = result.and(self.log_queries(query_ids).await);
         }
         result?;
@@ -96,42 +98,14 @@ impl QueryLog {
             return Ok(());
         }
         let content = crate::monitor::encode_message(&Cursor { compared_until, running_ids })?;
-        self.files.put_object(&path, content).await
-    }
-
-    /// Logs those of `query_ids` that have a manifest and no row. An unreadable one delays no other.
-    async fn complete_series(&self, series: Series, mut query_ids: Vec<QueryId>) -> Result<()> {
-        self.files.remove_logged_ids(series, &mut query_ids).await?;
-        if !query_ids.is_empty() {
-            // A member's record has more figures than a manifest.
-            self.write_records(&self.monitor.list_member_ids(), APPEND_TIMEOUT).await;
-            self.files.remove_logged_ids(series, &mut query_ids).await?;
-        }
-        let read_record = |query_id| async move {
-            let manifest = self.ledger.read_manifest(query_id).await?;
-            Ok(manifest.map(|(it, time)| Arc::new(QueryRecord::from_manifest(&it, time.0))))
-        };
-        let mut result = Ok(());
-        let reads = stream::iter(query_ids).map(read_record).buffer_unordered(READ_CONCURRENCY);
-        let mut batches = reads.chunks(PAGE_SIZE);
-        while let Some(batch) = batches.next().await {
-            let mut records = Vec::new();
-            for read in batch {
-                match read as Result<_> {
-                    Ok(record) => records.extend(record),
-                    Err(error) if error.kind == ErrorKind::Corrupt => {}
-                    Err(error) => result = Err(error),
-                }
-            }
-            self.files.append_rows(LogRows::new(records), series.retention_days).await?;
-        }
-        result
+        self.manifests.files.put_object(&path, content).await
     }
 
     /// Moves the spools into the log. They are immutable, so their writers need not have stopped.
     async fn recover_spools(&self) -> Result<()> {
-        let spools = self.files.list_spools(SPOOL_DIRECTORY).await?;
-        let read_spool = |spool: Spool| async move { (self.files.read_spool(&spool).await, spool) };
+        let spools = self.manifests.files.list_spools(SPOOL_DIRECTORY).await?;
+        let read_spool =
+            |spool: Spool| async move { (self.manifests.files.read_spool(&spool).await, spool) };
         let mut reads = stream::iter(spools).map(read_spool).buffered(READ_CONCURRENCY).fuse();
         let mut result = Ok(());
         while !reads.is_done() {
@@ -146,8 +120,11 @@ impl QueryLog {
             }
             for ((retention_days, _), (parts, paths)) in batches {
                 let transfer = async {
-                    self.files.append_rows(LogRows::concatenate(&parts)?, retention_days).await?;
-                    self.files.delete_files(paths).await
+                    self.manifests
+                        .files
+                        .append_rows(LogRows::concatenate(&parts)?, retention_days)
+                        .await?;
+                    self.manifests.files.delete_files(paths).await
                 };
                 result = result.and(transfer.await);
             }
@@ -156,14 +133,14 @@ impl QueryLog {
     }
 
     /// The rows of such a spool may also be in any file of format 2 since their start.
-    async fn recover_format_2_spools(&self) -> Result<()> {
-        let cutoff = (self.monitor.history.get_store_time)() - FORMAT_2_SPOOL_LIFETIME;
-        for spool in self.files.list_spools(FORMAT_2_SPOOL_DIRECTORY).await? {
+    pub(crate) async fn recover_format_2_spools(&self, now: StoreTime) -> Result<()> {
+        let cutoff = now - FORMAT_2_SPOOL_LIFETIME;
+        for spool in self.manifests.files.list_spools(FORMAT_2_SPOOL_DIRECTORY).await? {
             if spool.written_at < convert_store_time(cutoff) {
-                let rows = self.files.read_spool(&spool).await?;
-                let rows = self.files.remove_rows_of_later_files(rows).await?;
-                self.files.append_rows(rows, spool.retention_days).await?;
-                self.files.delete_files(vec![spool.path]).await?;
+                let rows = self.manifests.files.read_spool(&spool).await?;
+                let rows = self.manifests.files.remove_rows_of_later_files(rows).await?;
+                self.manifests.files.append_rows(rows, spool.retention_days).await?;
+                self.manifests.files.delete_files(vec![spool.path]).await?;
             }
         }
         Ok(())

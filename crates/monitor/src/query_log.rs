@@ -8,20 +8,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use chrono::{NaiveDate, Utc};
 use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
-use object_store::ObjectStore;
-use object_store::path::Path;
 use shoal_core::{NodeId, QueryId, Result};
 use shoal_ledger::{Ledger, Manifest, Period, StoreTime};
 use tokio::time::{sleep, timeout};
 
-use crate::log_files::{LogFiles, convert_store_time};
 use crate::log_rows::LogRows;
 use crate::monitor::Request;
 use crate::replicas::REPLICATION_INTERVAL;
-use crate::{Monitor, QueryRecord};
+use crate::{ManifestLogger, Monitor, QueryRecord};
 
 pub(crate) const WRITE_INTERVAL: Duration = Duration::from_secs(30);
 /// A member writes its own records once the oldest has waited for this many intervals.
@@ -75,18 +71,13 @@ impl LogLedger for Ledger {
 /// One node's part in writing the query log.
 pub struct QueryLog {
     pub(crate) monitor: Arc<Monitor>,
-    pub(crate) files: LogFiles,
-    pub(crate) ledger: Arc<dyn LogLedger>,
+    pub(crate) manifests: Arc<ManifestLogger>,
 }
 
 impl QueryLog {
-    /// Creates the writer of the log in `directory`.
-    pub fn new(
-        monitor: Arc<Monitor>,
-        (store, directory): (Arc<dyn ObjectStore>, Path),
-        ledger: Arc<dyn LogLedger>,
-    ) -> Self {
-        Self { monitor, files: LogFiles::new(store, directory), ledger }
+    /// Creates the writer of the log that `manifests` writes to.
+    pub fn new(monitor: Arc<Monitor>, manifests: Arc<ManifestLogger>) -> Self {
+        Self { monitor, manifests }
     }
 
     /// Writes and deletes files for as long as the node runs.
@@ -121,9 +112,10 @@ impl QueryLog {
             let members = self.monitor.list_member_ids();
             if members.first() == Some(&history.get_node_id()) {
                 self.write_records(&members, APPEND_TIMEOUT).await;
-                let (today, local_days) = (self.get_today(), history.log_retention_days);
+                let (today, local_days) = (self.manifests.get_today(), history.log_retention_days);
                 if interval_index % INTERVALS_PER_DELETION == 0
-                    && let Err(error) = self.files.delete_expired_files(today, local_days).await
+                    && let Err(error) =
+                        self.manifests.files.delete_expired_files(today, local_days).await
                 {
                     tracing::warn!(%error, "cannot delete the expired files of the query log");
                 }
@@ -143,8 +135,8 @@ impl QueryLog {
             }
             let (mut records, end_sequence) = history.list_unlogged(*history.spooled_end.borrow());
             records.retain(|record| !record.state.is_accepted());
-            let writes =
-                group_by_retention(records).map(|(days, it)| self.files.write_spool(it, days));
+            let writes = group_by_retention(records)
+                .map(|(days, it)| self.manifests.files.write_spool(it, days));
             match try_join_all(writes).await {
                 Ok(_) => _ = history.spooled_end.send_replace(end_sequence),
                 Err(error) => tracing::debug!(%error, "cannot write a spool of the query log"),
@@ -177,20 +169,17 @@ impl QueryLog {
             }
         }
         let write_rows = |(days, rows): (u32, LogRows)| async move {
-            match timeout(append_timeout, self.files.append_rows(rows.clone(), days)).await {
+            match timeout(append_timeout, self.manifests.files.append_rows(rows.clone(), days))
+                .await
+            {
                 Ok(Ok(())) => Ok(()),
-                _ => self.files.write_spool(rows, days).await,
+                _ => self.manifests.files.write_spool(rows, days).await,
             }
         };
         if let Err(error) = try_join_all(group_by_retention(records).map(write_rows)).await {
             return tracing::warn!(%error, "cannot write the query log");
         }
         join_all(confirmations.iter().map(|(id, it)| self.monitor.ask_member::<()>(*id, it))).await;
-    }
-
-    /// Returns the earlier of the store's date and the wall clock's.
-    pub(crate) fn get_today(&self) -> NaiveDate {
-        Utc::now().min(convert_store_time((self.monitor.history.get_store_time)())).date_naive()
     }
 }
 

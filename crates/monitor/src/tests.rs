@@ -25,6 +25,7 @@ use shoal_ledger::{Manifest, ManifestLog, Outcome, Period, StoreTime, create_que
 use tokio::time::sleep;
 
 use crate::log_files::Series;
+use crate::log_rows::LogRows;
 use crate::overview::QueryLists;
 use crate::query_log::{MAX_SKIPPED_INTERVALS, WRITE_INTERVAL};
 use crate::record::get_unix_micros;
@@ -195,18 +196,18 @@ impl TestCluster {
     }
 
     fn create_log(&self, node_index: usize) -> Arc<QueryLog> {
-        let monitor = Arc::clone(&self.monitors[node_index]);
-        Arc::new(QueryLog::new(
-            monitor,
-            (self.store.clone(), Path::from("log")),
-            self.ledger.clone(),
-        ))
+        self.create_log_in(node_index, self.store.clone())
     }
 
     fn create_throttled_log(&self, node_index: usize, config: ThrottleConfig) -> Arc<QueryLog> {
-        let store = Arc::new(ThrottledStore::new(self.store.clone(), config));
+        self.create_log_in(node_index, Arc::new(ThrottledStore::new(self.store.clone(), config)))
+    }
+
+    fn create_log_in(&self, node_index: usize, store: Arc<dyn ObjectStore>) -> Arc<QueryLog> {
         let monitor = Arc::clone(&self.monitors[node_index]);
-        Arc::new(QueryLog::new(monitor, (store, Path::from("log")), self.ledger.clone()))
+        let (history, directory) = (monitor.history.clone(), (store, Path::from("log")));
+        let manifests = ManifestLogger::new(history, directory, self.ledger.clone());
+        Arc::new(QueryLog::new(monitor, Arc::new(manifests)))
     }
 
     /// Leaves out the spools and the cursor, as a reader of the table does.
@@ -485,7 +486,7 @@ async fn only_whole_expired_days_are_deleted() {
     let cluster = TestCluster::start(1);
     let log = cluster.create_log(0);
     let format_path = |time: &str, retention_days| {
-        log.files.format_path(Series { minute: time.parse().unwrap(), retention_days }, 1)
+        log.manifests.files.format_path(Series { minute: time.parse().unwrap(), retention_days }, 1)
     };
     let expired = format_path("2030-02-26T23:59:59Z", 2);
     let kept = [
@@ -498,7 +499,7 @@ async fn only_whole_expired_days_are_deleted() {
         cluster.store.put(path, "".into()).await.unwrap();
     }
 
-    log.files.delete_expired_files("2030-03-01".parse().unwrap(), 2).await.unwrap();
+    log.manifests.files.delete_expired_files("2030-03-01".parse().unwrap(), 2).await.unwrap();
 
     assert_eq!(cluster.list_files().await, kept);
 }
@@ -515,7 +516,7 @@ async fn files_of_format_1_are_kept_for_the_days_that_they_span() {
     for (today, min_days, expected_count) in
         [("2030-03-02", 7, 2), ("2030-03-03", 0, 2), ("2030-03-03", 7, 0)]
     {
-        log.files.delete_expired_files(today.parse().unwrap(), min_days).await.unwrap();
+        log.manifests.files.delete_expired_files(today.parse().unwrap(), min_days).await.unwrap();
         assert_eq!(cluster.list_files().await.len(), expected_count, "{today}");
     }
 }
@@ -583,6 +584,31 @@ async fn concurrent_recoveries_log_each_manifest_once_and_read_only_the_unlogged
 
     ids.sort();
     assert!(cluster.read_logged_ids().await == ids);
+}
+
+#[tokio::test]
+async fn spool_of_format_2_adds_only_the_rows_that_no_file_has() {
+    let cluster = TestCluster::start(1);
+    let mut ids = [0, 1].map(|_| cluster.finish_query(0, "maria", 1));
+    let (records, _) = cluster.monitors[0].history.list_unlogged(0);
+    let day = LogRows::new(records.clone()).list_start_times().next().unwrap();
+    let file_name = day.format("log/log_date=%F/%H%M59-00000000000000ab-7d.parquet").to_string();
+    for (path, records) in
+        [(file_name.as_str(), &records[..1]), ("log/_spool/00000000000000ab-7d", &records[..])]
+    {
+        let content = LogRows::new(records.to_vec()).encode().await.unwrap();
+        cluster.store.put(&Path::from(path), content.into()).await.unwrap();
+    }
+    let log = cluster.create_log(0);
+    let now = StoreTime(get_unix_micros());
+
+    log.recover_format_2_spools(now).await.unwrap();
+    assert_eq!(cluster.read_logged_ids().await, ids[..1], "its writer may still be running");
+    log.recover_format_2_spools(now + Duration::from_mins(6)).await.unwrap();
+
+    ids.sort();
+    assert_eq!(cluster.read_logged_ids().await, ids);
+    assert!(log.manifests.files.list_spools("_spool").await.unwrap().is_empty());
 }
 
 #[tokio::test(start_paused = true)]

@@ -14,7 +14,7 @@ use shoal_cluster::{Cluster, ClusterEvent, ClusterOptions};
 use shoal_core::{Error, NodeId, Result};
 use shoal_executor::{Executor, ExecutorOptions, ResultIndex, lower_thread_priority};
 use shoal_ledger::{Ledger, MIN_RETENTION, RunningQuery};
-use shoal_monitor::{History, Monitor, QueryLog};
+use shoal_monitor::{History, ManifestLogger, Monitor, QueryLog};
 use shoal_pgcatalog::Backends;
 use shoal_scan::{DamagedFiles, DiskCache, ScanContext};
 use shoal_scheduler::{Event, Mechanism};
@@ -165,7 +165,6 @@ impl Node {
         ledger.measure_listings().await;
         let seeds = Arc::new(SeedVerifier::new(Arc::clone(&ledger)));
         cluster.set_introduction_handler(seeds.clone());
-        let has_joined = join_or_collect(&ledger, &cluster, &seeds, result_retention).await?;
         let clock = Arc::clone(&ledger);
         let history = Arc::new(History::new(
             id,
@@ -173,6 +172,10 @@ impl Node {
             options.query_log_days,
             move || clock.get_store_time(),
         ));
+        let manifest_log =
+            Arc::new(ManifestLogger::new(history.clone(), query_log_directory, ledger.clone()));
+        let has_joined =
+            join_or_collect(&ledger, &cluster, &seeds, &*manifest_log, result_retention).await?;
         let plan_memory = Arc::new(PlanMemory::new(options.memory_limit_bytes));
         let control_loop = ControlLoop::new(
             cluster.clone(),
@@ -194,8 +197,7 @@ impl Node {
             NodeInspector::new(cluster.clone(), control.clone(), executor.clone(), http, &options);
         let objective = options.scheduler.dashboard_latency_objective;
         let monitor = Arc::new(Monitor::new(history, Box::new(inspector), objective));
-        let query_log =
-            Arc::new(QueryLog::new(monitor.clone(), query_log_directory, ledger.clone()));
+        let query_log = Arc::new(QueryLog::new(monitor.clone(), manifest_log.clone()));
         let weak_service = Arc::new(OnceLock::new());
         let peers = BackendPeers {
             id,
@@ -288,7 +290,8 @@ impl Node {
             let (ledger, cluster) = (Arc::clone(&ledger), cluster.clone());
             async move {
                 if !has_joined {
-                    join_when_writable(&ledger, &cluster, &seeds, result_retention).await?;
+                    join_when_writable(&ledger, &cluster, &seeds, &*manifest_log, result_retention)
+                        .await?;
                 }
                 maintain_registration(ledger, cluster, seeds).map(Ok).await
             }

@@ -276,7 +276,9 @@ impl World {
                     ErrorKind::Cancelled if query.statement_timeout.is_some() => {
                         statistics.expected_failure_count += 1
                     }
-                    ErrorKind::OutOfMemory if !self.scenario.has_spill_space() => {
+                    ErrorKind::OutOfMemory
+                        if !self.scenario.has_spill_space(manifest.header.priority.class) =>
+                    {
                         statistics.fault_failure_count += 1;
                     }
                     ErrorKind::DriverLost | ErrorKind::Unavailable

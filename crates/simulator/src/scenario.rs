@@ -109,22 +109,22 @@ impl Scenario {
 
     /// Returns whether nothing happens that could excuse failing a query.
     pub(crate) fn is_harmless(&self) -> bool {
-        let has_only_full_disks = self.has_fault(FaultKind::FullDisk) && self.has_spill_space();
+        let has_only_full_disks = self.has_fault(FaultKind::FullDisk)
+            && WorkloadClass::ALL.iter().all(|&class| self.has_spill_space(class));
         has_only_full_disks || (self.faults.is_empty() && self.store_fault_rate == 0.0)
     }
 
-    /// Returns whether some node of each pool has spill space and can be reached, throughout the run.
-    pub(crate) fn has_spill_space(&self) -> bool {
+    /// Returns whether a node that serves `class` has spill space and is reachable, throughout the run.
+    pub(crate) fn has_spill_space(&self, class: WorkloadClass) -> bool {
         let is_only_fault = self.faults.iter().all(|&(_, kind)| kind == FaultKind::FullDisk);
         let is_reliable =
             self.message_loss_rate + self.message_delay_rate + self.store_fault_rate == 0.0;
-        let has_spare_node = |&class: &WorkloadClass| {
-            let classes = (0..self.node_count).map(|machine| self.get_dedicated_class(machine));
-            let pool_size = classes.filter(|it| it.is_none_or(|it| it == class)).count();
-            pool_size == 0 || self.faults.len() < pool_size.min(3)
-        };
-        !self.has_fault(FaultKind::FullDisk)
-            || (is_only_fault && is_reliable && WorkloadClass::ALL.iter().all(has_spare_node))
+        let classes = (0..self.node_count).map(|machine| self.get_dedicated_class(machine));
+        let pool_size = classes.filter(|it| it.is_none_or(|it| it == class)).count();
+        // A class without a pool runs on all nodes.
+        let pool_size = if pool_size == 0 { self.node_count } else { pool_size };
+        let has_spare_node = self.faults.len() < pool_size.min(3);
+        !self.has_fault(FaultKind::FullDisk) || (is_only_fault && is_reliable && has_spare_node)
     }
 
     /// In half of the scenarios, the nodes of all machines but one start with warm caches.

@@ -291,19 +291,26 @@ def test_query_is_dated_by_the_store_after_a_suspend(binary_directory, store, fi
             assert submit_query(node, "SELECT 1", **fields) == query_id
 
 
-def test_node_that_starts_on_a_full_store_frees_it(binary_directory, store):
+@pytest.mark.parametrize("log_days", [0, 7])
+def test_node_that_starts_on_a_full_store_frees_it(binary_directory, store, log_days):
     with LocalNodes(binary_directory, store.root, "s3:/") as nodes:
-        query_id = save_result(nodes.start_node(environment=store.get_environment()))
+        node = nodes.start_node(f"--query-log-days={log_days}", environment=store.get_environment())
+        query_id = save_result(node)
         stop_nodes_after_cleanup(nodes)
+        # The log has no row with the new ID.
         query_id = age_query(nodes, query_id, 2 * DAY_SECONDS)
+        reserved_space = store.root / "ledger/shoal-reserved-space"
+        assert reserved_space.exists()
 
         def refuse_writes(request, body):
             is_full = request.command == "PUT" and list_objects(nodes, query_id)
-            if is_full and not request.path.endswith("/cluster"):
+            has_room = log_days and "log_date" in request.path and not reserved_space.exists()
+            if is_full and not has_room and not request.path.endswith("/cluster"):
                 return 507, {}, b"<Error><Code>XMinioStorageFull</Code></Error>"
             return forward_request(store, request, body)
 
         assert run_query(start_proxied_node(nodes, store, refuse_writes), "SELECT 1") == [(1,)]
+        assert (query_id in list_logged_ids(nodes, log_days)) == (log_days > 0)
 
 
 def drain_node(node: dict) -> None:

@@ -57,6 +57,10 @@ def test_collection_spares_objects_of_other_writers(create_command, tmp_path):
             "active/users",
             "results/a",
             "active",
+            "results/0",
+            "results/000000002-1",
+            "files/000000002-1",
+            "bindings/users",
         ]
         paths = [write_old_file(tmp_path / "ledger" / name / "0.parquet") for name in directories]
         # The second deletion shows that the first collection has ended.

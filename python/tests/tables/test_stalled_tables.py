@@ -92,3 +92,32 @@ def test_stalled_read_of_one_version_does_not_block_a_later_version(
         finally:
             may_continue.set()
         assert stalled_query.result() == [(0,)]
+
+
+def test_stalled_listing_does_not_block_another_table(binary_directory, stand_in, tmp_path):
+    bucket, filesystem = f"lake-{secrets.token_hex(4)}", stand_in.create_filesystem()
+    stand_in.create_bucket(bucket)
+    for name in ("archive", "events"):
+        path = f"{bucket}/db/{name}/0.parquet"
+        pq.write_table(pa.table({"id": [1]}), path, filesystem=filesystem)
+    is_stalled, may_continue = threading.Event(), threading.Event()
+
+    def stall_request(request) -> None:
+        if "archive" in request.path:
+            is_stalled.set()
+            may_continue.wait()
+
+    with (
+        run_s3_proxy(stand_in, stall_request) as proxy,
+        LocalNodes(binary_directory, tmp_path, memory_limit="1GiB") as nodes,
+        ThreadPoolExecutor(QUERY_COUNT + 1) as executor,
+    ):
+        node = start_node_with_catalog(nodes, f"s3://{bucket}", proxy)
+        try:
+            for _ in range(QUERY_COUNT):
+                executor.submit(run_query, node, "SELECT id FROM db.archive")
+            wait_until(is_stalled.is_set)
+            healthy_query = executor.submit(run_query, node, "SELECT id FROM db.events")
+            assert healthy_query.result(HEALTHY_QUERY_TIMEOUT_SECONDS) == [(1,)]
+        finally:
+            may_continue.set()

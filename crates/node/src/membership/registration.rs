@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use shoal_cluster::{Cluster, Member};
 use shoal_core::{Error, NodeId, Result};
-use shoal_ledger::{Ledger, REGISTRATION_INTERVAL};
+use shoal_ledger::{Ledger, ManifestLog, REGISTRATION_INTERVAL};
 use shoal_monitor::QueryLog;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -42,6 +42,7 @@ pub(crate) async fn join_or_collect(
     ledger: &Ledger,
     cluster: &Cluster,
     seeds: &Arc<SeedVerifier>,
+    log: &dyn ManifestLog,
     retention: Duration,
 ) -> Result<bool> {
     let mut has_collected = false;
@@ -57,7 +58,7 @@ pub(crate) async fn join_or_collect(
             tracing::warn!(%error, "this node serves only saved results until it can write");
             return Ok(false);
         }
-        collect_after_error(ledger, retention, error).await?;
+        collect_after_error(ledger, log, retention, error).await?;
         has_collected = true;
     }
 }
@@ -65,6 +66,7 @@ pub(crate) async fn join_or_collect(
 /// Returns `write_error` if the store fails reads too.
 async fn collect_after_error(
     ledger: &Ledger,
+    log: &dyn ManifestLog,
     retention: Duration,
     write_error: Error,
 ) -> Result<()> {
@@ -73,11 +75,10 @@ async fn collect_after_error(
         return Err(write_error);
     }
     tracing::warn!(error = %write_error, is_full, "cannot write to the ledger");
-    // The query log may lack the expired queries, so only a lack of space justifies this.
-    if !is_full {
-        return Ok(());
+    if is_full && let Err(error) = ledger.collect_garbage(retention, log).await {
+        tracing::warn!(%error, "cannot collect the ledger's garbage");
     }
-    ledger.collect_garbage(retention, &()).await.or(Err(write_error))
+    Ok(())
 }
 
 /// Completes the start of a node for which [`join_or_collect`] has returned `false`.
@@ -85,12 +86,13 @@ pub(crate) async fn join_when_writable(
     ledger: &Ledger,
     cluster: &Cluster,
     seeds: &Arc<SeedVerifier>,
+    log: &dyn ManifestLog,
     retention: Duration,
 ) -> Result<()> {
     loop {
         match join_cluster(ledger, cluster, seeds).await {
             Err(error) if error.kind.is_transient() => {
-                _ = collect_after_error(ledger, retention, error).await;
+                _ = collect_after_error(ledger, log, retention, error).await;
             }
             result => return result,
         }
