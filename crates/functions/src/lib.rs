@@ -47,6 +47,7 @@ pub mod strings;
 pub mod text;
 pub mod text_searches;
 pub mod time_zone;
+pub mod trino;
 pub mod value_set;
 pub mod volatile;
 pub mod window;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use shoal_core::{Error, ErrorKind, QueryAccount, Result, check_preemption};
-use shoal_sql::{Query, Session, Statement};
+use shoal_sql::{Dialect, Query, Session, Statement};
 
 use crate::large_input::{MAX_INLINE_INPUT_BYTES, decode_input};
 use crate::{Permit, QueryService};
@@ -43,7 +43,7 @@ pub(crate) async fn parse_script(
     // The parser refuses text beyond the limit at once.
     let script = match (MAX_INLINE_INPUT_BYTES..=shoal_sql::MAX_SQL_BYTES).contains(&sql.len()) {
         true => admit_long_script(service, session, sql).await,
-        false => split_script(sql),
+        false => split_script(sql, session.get_dialect()),
     };
     if let Err(error) = &script {
         service.record_rejection(session, sql, error).await;
@@ -82,10 +82,11 @@ async fn parse_long_script(
 ) -> Result<Script> {
     let mut permit =
         service.get_request_memory().admit_parsing(session.get_user(), sql.len()).await?;
+    let dialect = session.get_dialect();
     let lease = service.open_account(session);
     let _guard = StopGuard(Arc::clone(lease.get_account()));
     decode_input(sql.len(), move || {
-        let script = lease.get_account().run_in_scope(|| split_script(&sql))?;
+        let script = lease.get_account().run_in_scope(|| split_script(&sql, dialect))?;
         let query = script.first.as_ref().and_then(Statement::get_query);
         permit.shrink_to(query.map_or(0, Query::estimate_size_bytes));
         Ok(Script { permit: Some(permit), ..script })
@@ -93,9 +94,9 @@ async fn parse_long_script(
     .await
 }
 
-fn split_script(sql: &str) -> Result<Script> {
+fn split_script(sql: &str, dialect: Dialect) -> Result<Script> {
     let mut script = Script::default();
-    shoal_sql::visit_statements(sql, |statement, text| {
+    shoal_sql::visit_statements(sql, dialect, |statement, text| {
         match script.first {
             None => script.first = Some(statement),
             Some(_) => script.rest.push(text.to_owned()),

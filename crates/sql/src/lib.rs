@@ -18,15 +18,17 @@ mod tables;
 mod types;
 
 pub use context::{create_session_config, create_task_context};
+pub use dialects::Dialect;
 pub use optimize::{add_required_sorts, derive_trusted_ordering};
 pub use parse::{CopyFormat, CopyOptions, CursorCommand, Query, Reattach, Statement};
-pub use parse::{MAX_NESTING_DEPTH, MAX_SQL_BYTES, parse, visit_statements};
+pub use parse::{MAX_NESTING_DEPTH, MAX_SQL_BYTES, parse, parse_in_dialect, visit_statements};
 pub use planner::{Description, JSONB_PARAMETER_TYPE, PlannedQuery, SqlPlanner};
 pub use scalar::{LiteralParser, ScalarExpression, compute_comparison_key};
 pub use session::{SERVER_VERSION, Session, Setting, StartTimes, TimeZone};
 pub use shoal_functions::error::convert_error;
 pub use shoal_functions::interval_fields::IntervalFields;
 pub use shoal_functions::result_size::set_memory_probe;
+pub use shoal_functions::trino::types::TrinoType;
 pub use shoal_functions::value_set::ValueSet;
 pub use tables::views::binding::ViewBinding;
 pub use tables::views::{View, ViewText};

@@ -29,7 +29,7 @@ pub(crate) async fn pin_tables(
     resolver: &dyn TableResolver,
 ) -> Result<TableSources> {
     let pinner = Pinner { session, create_typer, resolver, view_count: AtomicUsize::new(0) };
-    pinner.pin_query(query, Scope::STATEMENT).await
+    pinner.pin_query(query, Scope { dialect: query.get_dialect(), ..Scope::STATEMENT }).await
 }
 
 struct Pinner<'a> {

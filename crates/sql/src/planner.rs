@@ -104,7 +104,7 @@ impl SqlPlanner {
         run_with_limits(session, query, pinning, |sources| async move {
             let (BoundQuery { plan, columns }, has_deferred_error) = {
                 let mut binder = Binder::new(create_typer().map_err(convert_error)?, &sources);
-                let bound = binder.bind_statement(&query.0.tree).map_err(convert_error)?;
+                let bound = binder.bind_statement(query).map_err(convert_error)?;
                 (bound, binder.typer.has_deferred_error())
             };
             let plan = unnest_subqueries(plan).map_err(convert_error)?;
@@ -136,7 +136,7 @@ impl SqlPlanner {
         sources: &TableSources,
     ) -> DataFusionResult<Description> {
         let mut binder = Binder::new(Typer::for_types(session, types)?, sources);
-        let bound = binder.bind_statement(&query.0.tree)?;
+        let bound = binder.bind_statement(query)?;
         let parameter_types = binder.typer.infer_parameter_types();
         let schema = if types.contains(&None) {
             let types = parameter_types.iter().cloned().map(Some).collect_vec();

@@ -30,7 +30,7 @@ use shoal_core::{Error, ErrorKind, NodeId, QueryGraph, QueryId, Result, Workload
 use shoal_ledger::{Ledger, Manifest, QueryHeader, ResultFile, report_unknown_query};
 use shoal_scheduler::{Event, Progress, Submission};
 use shoal_server::{QueryRequest, Users};
-use shoal_sql::{Session, StartTimes, Statement, convert_error, parse};
+use shoal_sql::{Session, StartTimes, Statement, convert_error, parse_in_dialect};
 use shoal_storage::FailedRead;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -530,7 +530,7 @@ impl EncodedRequest {
             statement_start: start_times.statement,
             user: session.get_user().to_owned(),
             database: session.get_database().to_owned(),
-            settings: session.get_settings().into_iter().collect(),
+            settings: session.get_settings_for(query).into_iter().collect(),
             sql: query.get_text().to_owned(),
             parameters: encode_parameters(parameters).map_err(convert_error)?,
             idempotency_key: idempotency_key.clone(),
@@ -545,7 +545,8 @@ impl EncodedRequest {
         for (name, value) in &self.settings {
             session.set(name, value)?;
         }
-        let Some(query) = parse(&self.sql)?.last().and_then(Statement::get_query).cloned() else {
+        let statements = parse_in_dialect(&self.sql, session.get_dialect())?;
+        let Some(query) = statements.last().and_then(Statement::get_query).cloned() else {
             return Err(Error::internal("a forwarded statement is not a query"));
         };
         let parameters = decode_parameters(&self.parameters).map_err(convert_error)?;

@@ -31,7 +31,7 @@ use std::mem;
 
 use datafusion::common::{DataFusionError, Result};
 use datafusion::logical_expr::{LogicalPlan, MaterializedCteId};
-use datafusion::sql::sqlparser::ast;
+
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind};
 use shoal_functions::error::wrap_error;
@@ -43,6 +43,7 @@ use self::dialect::PendingOperands;
 pub(crate) use self::query::BoundQuery;
 pub(crate) use self::scope::OutputColumn;
 use self::scope::{Clause, Scope};
+use crate::Query;
 use crate::dialects::Dialect;
 use crate::optimize::project_volatile_calls;
 use crate::tables::TableSources;
@@ -86,8 +87,9 @@ impl<'a> Binder<'a> {
     }
 
     /// Binds the outermost query. Its plan has exactly the result's columns.
-    pub(crate) fn bind_statement(&mut self, query: &ast::Query) -> Result<BoundQuery> {
-        let query = self.bind_result_query(query)?;
+    pub(crate) fn bind_statement(&mut self, query: &Query) -> Result<BoundQuery> {
+        self.typer.set_dialect(query.get_dialect())?;
+        let query = self.bind_result_query(&query.0.tree)?;
         let values = query.list_values().into_iter().map(|it| self.typer.convert_result_column(it));
         let values = values.try_collect()?;
         let BoundQuery { plan, columns } = self.project_query(query, values)?;

@@ -11,11 +11,17 @@ use std::fmt;
 use datafusion::common::DataFusionError;
 use shoal_core::{Error, ErrorKind};
 
+/// The quote of a name whose case [`Dialect::translate_tree`] keeps. No text can spell it.
+pub(crate) const KEPT_CASE: char = '`';
+
 /// Decides the meaning of the constructs in which the engines differ.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Dialect {
+pub enum Dialect {
+    /// The default.
     Postgres,
+    /// That of Trino 434.
     Trino,
+    /// Only for views.
     Spark,
 }
 

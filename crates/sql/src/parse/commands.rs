@@ -9,6 +9,7 @@ use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
 
 use super::{create_query, create_unsupported_error, cursors, fold_identifier, fold_object_name};
+use crate::dialects::Dialect;
 use crate::parse::{Reattach, Statement};
 
 /// These are refused before parsing, so that the error is the same for every form of them.
@@ -29,12 +30,16 @@ pub(super) fn create_read_only_error(command: &str) -> Error {
     Error::new(ErrorKind::ReadOnly, format!("cannot execute {command}: Shoal is read-only"))
 }
 
-pub(super) fn convert_statement(statement: ast::Statement, text: &str) -> Result<Statement> {
+pub(super) fn convert_statement(
+    statement: ast::Statement,
+    text: &str,
+    dialect: Dialect,
+) -> Result<Statement> {
     use ast::Statement as Parsed;
     Ok(match statement {
         Parsed::Query(query) => match match_reattach(&query) {
             Some(reattach) => Statement::Reattach(reattach?),
-            None => Statement::Query(create_query(query, text)?),
+            None => Statement::Query(create_query(query, text, dialect)?),
         },
         Parsed::Explain { analyze, verbose, statement, options, .. } => {
             let Parsed::Query(query) = *statement else {
@@ -43,7 +48,7 @@ pub(super) fn convert_statement(statement: ast::Statement, text: &str) -> Result
             let options = options.unwrap_or_default();
             check_explain_format(&options)?;
             Statement::Explain {
-                query: create_query(query, text)?,
+                query: create_query(query, text, dialect)?,
                 analyze: analyze || is_option_enabled(&options, "analyze"),
                 verbose: verbose || is_option_enabled(&options, "verbose"),
             }
@@ -83,7 +88,7 @@ pub(super) fn convert_statement(statement: ast::Statement, text: &str) -> Result
         }
         Parsed::Discard { object_type: DiscardObject::ALL } => Statement::Discard,
         Parsed::Discard { .. } => Statement::NoOp { tag: "DISCARD" },
-        Parsed::Declare { stmts } => cursors::convert_declare(stmts, text)?,
+        Parsed::Declare { stmts } => cursors::convert_declare(stmts, text, dialect)?,
         Parsed::Close { cursor } => cursors::convert_close(cursor),
         Parsed::UNLISTEN { .. } => Statement::NoOp { tag: "UNLISTEN" },
         _ => {

@@ -4,10 +4,15 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use shoal_core::{Error, ErrorKind, Result};
 
 use super::{create_unsupported_error, limits, parse_statement};
+use crate::dialects::Dialect;
 use crate::{CopyFormat, CopyOptions, Statement};
 
 /// Returns `None` for any other statement, including a `COPY` with another target.
-pub(super) fn parse_copy(tokens: &[TokenWithSpan], text: &str) -> Result<Option<Statement>> {
+pub(super) fn parse_copy(
+    tokens: &[TokenWithSpan],
+    text: &str,
+    dialect: Dialect,
+) -> Result<Option<Statement>> {
     let is_target =
         |pair: &[TokenWithSpan]| is_word(&pair[0].token, "to") && is_word(&pair[1].token, "stdout");
     if !is_word(&tokens[0].token, "copy") {
@@ -18,7 +23,7 @@ pub(super) fn parse_copy(tokens: &[TokenWithSpan], text: &str) -> Result<Option<
     if let [open, source @ .., close] = &tokens[1..target_index]
         && (&open.token, &close.token) == (&Token::LParen, &Token::RParen)
         && source.first().is_some_and(|first| !is_word(&first.token, "copy"))
-        && let Statement::Query(query) = parse_statement(source, text)?
+        && let Statement::Query(query) = parse_statement(source, text, dialect)?
     {
         let options = parse_options(&tokens[target_index + 2..])?;
         return Ok(Some(Statement::Copy { query, options }));

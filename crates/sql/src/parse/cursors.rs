@@ -6,14 +6,19 @@ use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
 
 use super::{create_query, create_unsupported_error, fold_identifier};
+use crate::dialects::Dialect;
 use crate::{CursorCommand, Statement};
 
-pub(super) fn convert_declare(declarations: Vec<Declare>, text: &str) -> Result<Statement> {
+pub(super) fn convert_declare(
+    declarations: Vec<Declare>,
+    text: &str,
+    dialect: Dialect,
+) -> Result<Statement> {
     match declarations.into_iter().exactly_one() {
         Ok(Declare { names, for_query: Some(query), binary: None | Some(false), hold, .. }) => {
             Ok(Statement::Cursor(CursorCommand::Declare {
                 name: names.iter().map(fold_identifier).collect(),
-                query: create_query(query, text)?,
+                query: create_query(query, text, dialect)?,
                 is_held: hold == Some(true),
             }))
         }

@@ -8,14 +8,17 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
-use super::keywords;
 use super::parser_steps::count_step;
 use super::tokens::{get_keyword, is_word};
+use super::{keywords, trino};
 
 const BASE: PostgreSqlDialect = PostgreSqlDialect {};
 
 #[derive(Debug)]
-pub(super) struct ShoalDialect;
+pub(super) struct ShoalDialect {
+    /// Whether it also has the expressions of [`trino::parse_prefix`].
+    pub(super) is_trino: bool,
+}
 
 macro_rules! delegate_flags {
     ($($name:ident)*) => {
@@ -56,6 +59,11 @@ impl Dialect for ShoalDialect {
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
         if let Err(error) = count_step() {
             return Some(Err(error));
+        }
+        if self.is_trino
+            && let Some(expr) = trino::parse_prefix(parser)
+        {
+            return Some(expr);
         }
         if is_at_quantified_subquery(parser) {
             return Some(parser.parse_query().map(Expr::Subquery));

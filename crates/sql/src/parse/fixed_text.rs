@@ -17,6 +17,7 @@ use shoal_traversal::Visit;
 use super::long_lists::get_packed_list;
 use super::{create_unsupported_error, fold_object_name};
 use super::{parse_definition, take_expr};
+use crate::dialects::Dialect;
 
 /// The functions that ignore the padding of their arguments.
 const TEXT_FUNCTIONS: &str = "btrim char_length character_length count initcap left length lower \
@@ -40,7 +41,7 @@ pub(super) fn pad_result_columns(query: &mut ast::Query) -> Result<()> {
             && let Expr::Cast { data_type, .. } = expr
             && let Some(length) = get_fixed_length(data_type)
         {
-            let mut padded = parse_definition(&format!("rpad({length})"))?;
+            let mut padded = parse_definition(&format!("rpad({length})"), Dialect::Postgres)?;
             if let Expr::Function(ast::Function { args: FunctionArguments::List(list), .. }) =
                 &mut padded
             {

@@ -11,6 +11,7 @@ use super::{
     DIALECT, convert_parser_error, create_parser, create_query, fold_object_name, quote_identifier,
 };
 use crate::Statement;
+use crate::dialects::Dialect;
 
 const COLUMN_TYPE: &str = "format_type(atttypid, atttypmod)";
 
@@ -19,13 +20,17 @@ pub(super) fn parse_listing(tokens: &[TokenWithSpan], text: &str) -> Result<Opti
     if !matches!(get_keyword(&tokens[0].token), Keyword::SHOW | Keyword::DESCRIBE | Keyword::DESC) {
         return Ok(None);
     }
-    let mut parser = create_parser(tokens.to_vec());
+    let mut parser = create_parser(tokens.to_vec(), Dialect::Postgres);
     let Some(sql) = translate_listing(&mut parser).map_err(convert_parser_error)? else {
         return Ok(None);
     };
     parser.expect_token(&Token::EOF).map_err(convert_parser_error)?;
     let tree = Parser::new(&DIALECT).try_with_sql(&sql).and_then(|mut it| it.parse_query());
-    Ok(Some(Statement::Query(create_query(tree.map_err(convert_parser_error)?, text)?)))
+    Ok(Some(Statement::Query(create_query(
+        tree.map_err(convert_parser_error)?,
+        text,
+        Dialect::Postgres,
+    )?)))
 }
 
 fn translate_listing(parser: &mut Parser) -> Result<Option<String>, ParserError> {

@@ -23,6 +23,7 @@ mod subqueries;
 mod time_travel;
 mod tokens;
 mod tree_size;
+mod trino;
 mod views;
 mod windows;
 
@@ -31,7 +32,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, Ident};
-use datafusion::sql::sqlparser::dialect::Dialect;
+use datafusion::sql::sqlparser::dialect::{self as grammars, GenericDialect};
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 use shoal_core::{Error, ErrorKind, Result};
@@ -47,16 +48,23 @@ use self::statement::ParsedQuery;
 pub use self::statement::{CopyFormat, CopyOptions, CursorCommand, Query, Reattach, Statement};
 pub(crate) use self::time_travel::states_zone;
 pub(crate) use self::tokens::{COLLATIONS, get_expanded_row, is_distinct_marker, split_using_list};
+pub(crate) use self::trino::get_type_text;
 pub(crate) use self::views::{ViewQuery, parse_view_query};
 pub(crate) use self::windows::get_exclusion;
-use crate::dialects;
+use crate::dialects::Dialect;
 
-const DIALECT: dialect::ShoalDialect = dialect::ShoalDialect;
+const DIALECT: dialect::ShoalDialect = dialect::ShoalDialect { is_trino: false };
+const TRINO_DIALECT: dialect::ShoalDialect = dialect::ShoalDialect { is_trino: true };
 
 /// Parses statements that are separated by semicolons. Blank or comment-only text has none.
 pub fn parse(sql: &str) -> Result<Vec<Statement>> {
+    parse_in_dialect(sql, Dialect::Postgres)
+}
+
+/// Like [`parse`], for the text of a session whose dialect is `dialect`.
+pub fn parse_in_dialect(sql: &str, dialect: Dialect) -> Result<Vec<Statement>> {
     let mut statements = Vec::new();
-    visit_statements(sql, |statement, _| {
+    visit_statements(sql, dialect, |statement, _| {
         statements.push(statement);
         Ok(())
     })?;
@@ -66,21 +74,26 @@ pub fn parse(sql: &str) -> Result<Vec<Statement>> {
 /// Like [`parse`], but passes each statement and its text to `visit` before it parses the next.
 pub fn visit_statements(
     sql: &str,
+    dialect: Dialect,
     mut visit: impl FnMut(Statement, &str) -> Result<()>,
 ) -> Result<()> {
-    let tokens = escapes::tokenize_with_escapes(sql)?;
+    let tokens = match dialect {
+        Dialect::Postgres => escapes::tokenize_with_escapes(sql)?,
+        Dialect::Trino | Dialect::Spark => tokenize(&GenericDialect, sql)?,
+    };
     let mut cursor = TextCursor { rest: sql, location: Location::new(1, 1) };
     for tokens in tokens.split(|token| token.token == Token::SemiColon) {
         let (Some(first), Some(last)) = (tokens.first(), tokens.last()) else { continue };
         cursor.advance_to(first.span.start);
         let text = cursor.advance_to(last.span.end);
-        let packed = long_lists::pack_lists(tokens).map(|tokens| parse_with_stack(&tokens, text));
+        let packed =
+            long_lists::pack_lists(tokens).map(|tokens| parse_with_stack(&tokens, text, dialect));
         let statement = match packed.transpose()? {
             // A catalog query's tree is interpreted as it was written.
             Some(statement) if !statement.get_query().is_some_and(Query::is_catalog_query) => {
                 statement
             }
-            _ => parse_with_stack(tokens, text)?,
+            _ => parse_with_stack(tokens, text, dialect)?,
         };
         visit(statement, text)?;
     }
@@ -88,7 +101,7 @@ pub fn visit_statements(
 }
 
 /// Omits white space and comments.
-fn tokenize(dialect: &dyn Dialect, sql: &str) -> Result<Vec<TokenWithSpan>> {
+fn tokenize(dialect: &dyn grammars::Dialect, sql: &str) -> Result<Vec<TokenWithSpan>> {
     limits::check_length(sql)?;
     let mut tokens = Tokenizer::new(dialect, sql)
         .tokenize_with_location()
@@ -97,13 +110,13 @@ fn tokenize(dialect: &dyn Dialect, sql: &str) -> Result<Vec<TokenWithSpan>> {
     Ok(tokens)
 }
 
-fn parse_with_stack(tokens: &[TokenWithSpan], text: &str) -> Result<Statement> {
+fn parse_with_stack(tokens: &[TokenWithSpan], text: &str, dialect: Dialect) -> Result<Statement> {
     let stack_bytes = limits::estimate_parser_stack_bytes(tokens)?;
-    stacker::maybe_grow(stack_bytes, stack_bytes, || parse_statement(tokens, text))
+    stacker::maybe_grow(stack_bytes, stack_bytes, || parse_statement(tokens, text, dialect))
 }
 
-fn parse_statement(tokens: &[TokenWithSpan], text: &str) -> Result<Statement> {
-    if let Some(copy) = copy::parse_copy(tokens, text)? {
+fn parse_statement(tokens: &[TokenWithSpan], text: &str, dialect: Dialect) -> Result<Statement> {
+    if let Some(copy) = copy::parse_copy(tokens, text, dialect)? {
         return Ok(copy);
     }
     commands::refuse_writing_keyword(&tokens[0].token)?;
@@ -116,44 +129,45 @@ fn parse_statement(tokens: &[TokenWithSpan], text: &str) -> Result<Statement> {
     if let Some(listing) = listings::parse_listing(tokens, text)? {
         return Ok(listing);
     }
-    commands::convert_statement(parse_tree(tokens)?, text)
+    commands::convert_statement(parse_tree(tokens, dialect)?, text, dialect)
 }
 
-fn parse_tree(tokens: &[TokenWithSpan]) -> Result<ast::Statement> {
+fn parse_tree(tokens: &[TokenWithSpan], dialect: Dialect) -> Result<ast::Statement> {
     limits::check_bracket_depth(tokens)?;
-    parser_steps::run_with_step_limit(tokens.len(), || run_parser(tokens))
+    parser_steps::run_with_step_limit(tokens.len(), || run_parser(tokens, dialect))
 }
 
-fn run_parser(tokens: &[TokenWithSpan]) -> Result<ast::Statement> {
-    let tokens = windows::rewrite_exclusions(tokens::rewrite_tokens(tokens)?);
+fn run_parser(tokens: &[TokenWithSpan], dialect: Dialect) -> Result<ast::Statement> {
+    let tokens = match dialect {
+        Dialect::Trino => tokens::rewrite_tokens(&trino::rewrite_tokens(tokens)?)?,
+        Dialect::Postgres | Dialect::Spark => tokens::rewrite_tokens(tokens)?,
+    };
+    let tokens = windows::rewrite_exclusions(tokens);
     let tokens = subqueries::wrap_listed_subqueries(tokens);
-    let mut parser = create_parser(time_travel::rewrite_clauses(&tokens)?);
+    let mut parser = create_parser(time_travel::rewrite_clauses(&tokens, dialect)?, dialect);
     let statement = parser.parse_statement().map_err(convert_parser_error)?;
     parser.expect_token(&Token::EOF).map_err(convert_parser_error)?;
     Ok(statement)
 }
 
 /// Parses the SQL definition of a function.
-pub(crate) fn parse_definition(body: &str) -> Result<ast::Expr> {
-    let parsed = Parser::new(&DIALECT).try_with_sql(body).and_then(|mut it| it.parse_expr());
+pub(crate) fn parse_definition(body: &str, dialect: Dialect) -> Result<ast::Expr> {
+    let parsed = match dialect {
+        Dialect::Trino => create_parser(tokenize(&GenericDialect, body)?, dialect).parse_expr(),
+        _ => Parser::new(&DIALECT).try_with_sql(body).and_then(|mut it| it.parse_expr()),
+    };
     parsed.map_err(|error| Error::internal(format!("{body}: {error}")))
 }
 
-fn create_query(tree: Box<ast::Query>, text: &str) -> Result<Query> {
-    create_translated_query(tree, text, dialects::Dialect::Postgres)
-}
-
-/// `dialect` is the one from which `tree` was translated.
-fn create_translated_query(
-    mut tree: Box<ast::Query>,
-    text: &str,
-    dialect: dialects::Dialect,
-) -> Result<Query> {
+fn create_query(mut tree: Box<ast::Query>, text: &str, dialect: Dialect) -> Result<Query> {
     let size = limits::check_tree(&mut tree)?;
     let stack_bytes = size.estimate_planner_stack_bytes();
     stacker::maybe_grow(stack_bytes, stack_bytes, || {
-        if dialect == dialects::Dialect::Postgres {
+        dialect.translate_tree(&mut tree)?;
+        if dialect != Dialect::Spark {
             grammar::check_grammar(&tree)?;
+        }
+        if dialect == Dialect::Postgres {
             outer_clauses::merge_outer_clauses(&mut tree);
         }
         let is_catalog_query = catalog_queries::is_catalog_query(&tree);
@@ -163,6 +177,7 @@ fn create_translated_query(
         };
         Ok(Query(Arc::new(ParsedQuery {
             text: text.to_owned(),
+            dialect,
             tree,
             is_catalog_query,
             tables,
@@ -173,8 +188,9 @@ fn create_translated_query(
     })
 }
 
-fn create_parser(tokens: Vec<TokenWithSpan>) -> Parser<'static> {
-    let parser = Parser::new(&DIALECT).with_recursion_limit(limits::PARSER_RECURSION_LIMIT);
+fn create_parser(tokens: Vec<TokenWithSpan>, dialect: Dialect) -> Parser<'static> {
+    let grammar = if dialect == Dialect::Trino { &TRINO_DIALECT } else { &DIALECT };
+    let parser = Parser::new(grammar).with_recursion_limit(limits::PARSER_RECURSION_LIMIT);
     parser.with_tokens_with_locations(tokens)
 }
 

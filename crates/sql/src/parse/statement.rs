@@ -7,6 +7,7 @@ use datafusion::sql::sqlparser::ast;
 use shoal_core::{Error, ErrorKind, QueryId, Result};
 
 use super::TableMention;
+use crate::dialects::Dialect;
 
 /// One parsed statement. No variant can write, or read outside the catalog.
 #[derive(Clone, Debug)]
@@ -192,6 +193,7 @@ pub struct Query(pub(crate) Arc<ParsedQuery>);
 #[derive(Debug)]
 pub(crate) struct ParsedQuery {
     pub(crate) text: String,
+    pub(crate) dialect: Dialect,
 
     pub(crate) tree: Box<ast::Query>,
     pub(crate) is_catalog_query: bool,
@@ -207,6 +209,11 @@ impl Query {
     /// Returns the statement as the client wrote it.
     pub fn get_text(&self) -> &str {
         &self.0.text
+    }
+
+    /// Returns the dialect in which the query was parsed, and in which it is bound.
+    pub fn get_dialect(&self) -> Dialect {
+        self.0.dialect
     }
 
     /// Returns whether the query names a table. Common table expressions don't count.

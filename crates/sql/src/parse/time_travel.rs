@@ -17,6 +17,7 @@ use shoal_traversal::visit_expressions_mut;
 use super::VersionClause;
 use super::tokens::get_keyword;
 use super::{convert_parser_error, create_parser};
+use crate::dialects::Dialect;
 
 const SNAPSHOT_MARKER: &str = "FOR VERSION AS OF";
 const TIMESTAMP_MARKER: &str = "FOR TIMESTAMP AS OF";
@@ -24,7 +25,10 @@ const KEYWORD_COUNT: usize = 4;
 /// Bounds the tokens that are copied to find where a clause's expression ends.
 const MAX_EXPRESSION_TOKENS: usize = 64;
 
-pub(super) fn rewrite_clauses(mut tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
+pub(super) fn rewrite_clauses(
+    mut tokens: &[TokenWithSpan],
+    dialect: Dialect,
+) -> Result<Vec<TokenWithSpan>> {
     let mut rewritten = Vec::with_capacity(tokens.len());
     while let Some(first) = tokens.first() {
         let Some(marker) = match_keywords(tokens) else {
@@ -34,7 +38,7 @@ pub(super) fn rewrite_clauses(mut tokens: &[TokenWithSpan]) -> Result<Vec<TokenW
         };
         tokens = &tokens[KEYWORD_COUNT..];
         let mut parser =
-            create_parser(tokens.iter().take(MAX_EXPRESSION_TOKENS).cloned().collect());
+            create_parser(tokens.iter().take(MAX_EXPRESSION_TOKENS).cloned().collect(), dialect);
         parser.parse_expr().map_err(convert_parser_error)?;
         let (expression, rest) = tokens.split_at(parser.index().min(tokens.len()));
         let locate = |token| TokenWithSpan::new(token, first.span);

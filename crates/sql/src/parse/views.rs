@@ -12,7 +12,7 @@ use shoal_core::{Error, ErrorKind, Result};
 
 use super::Query;
 use super::{
-    DIALECT, create_translated_query, create_unsupported_error, fold_identifier, fold_object_name,
+    DIALECT, create_query, create_unsupported_error, fold_identifier, fold_object_name,
     get_item_name, limits, parse_table_mention, parse_tree, tokenize,
 };
 use crate::dialects::Dialect;
@@ -35,15 +35,12 @@ pub(crate) fn parse_view_query(sql: &str, dialect: Dialect) -> Result<ViewQuery>
     tokens.pop_if(|last| last.token == Token::SemiColon);
     let stack_bytes = limits::estimate_parser_stack_bytes(&tokens)?;
     stacker::maybe_grow(stack_bytes, stack_bytes, || {
-        let ast::Statement::Query(mut tree) = parse_tree(&tokens)? else {
+        let ast::Statement::Query(tree) = parse_tree(&tokens, dialect)? else {
             return Err(Error::new(ErrorKind::InvalidQuery, "its text is not a query"));
         };
-        let stack_bytes = limits::check_tree(&mut tree)?.estimate_planner_stack_bytes();
-        let output_tables = stacker::maybe_grow(stack_bytes, stack_bytes, || {
-            dialect.translate_tree(&mut tree).map(|()| list_output_tables(&tree, &[]))
-        })?;
-        let has_wildcard = has_wildcard(&tree.body);
-        let query = create_translated_query(tree, sql, dialect)?;
+        let query = create_query(tree, sql, dialect)?;
+        let (output_tables, has_wildcard) =
+            query.inspect_tree(|tree| (list_output_tables(tree, &[]), has_wildcard(&tree.body)));
         if query.is_catalog_query() || query.get_parameter_count() > 0 {
             return Err(create_unsupported_error("a parameter or a system catalog in a view"));
         }

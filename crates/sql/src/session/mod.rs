@@ -9,6 +9,7 @@ use shoal_core::{Error, ErrorKind, Grants, Result, WorkloadClass};
 pub use shoal_functions::time_zone::TimeZone;
 
 use self::settings::{DEFINITIONS, find_definition, parse_name_list, parse_timeout};
+use crate::{Dialect, Query};
 
 /// The PostgreSQL version that clients are told.
 pub const SERVER_VERSION: &str = "16.0";
@@ -148,6 +149,16 @@ impl Session {
         entries.map(|(name, value)| (name.to_string(), value.clone())).collect()
     }
 
+    /// As [`Self::get_settings`], with the dialect of `query`, which may have been prepared in another.
+    pub fn get_settings_for(&self, query: &Query) -> BTreeMap<String, String> {
+        let mut settings = self.get_settings();
+        if query.get_dialect() != self.get_dialect() {
+            let name = if query.get_dialect() == Dialect::Trino { "trino" } else { "postgresql" };
+            settings.insert("shoal.dialect".to_owned(), name.to_owned());
+        }
+        settings
+    }
+
     /// Returns `shoal.workload_class`.
     pub fn get_workload_class(&self) -> WorkloadClass {
         self.get_value("shoal.workload_class").parse().unwrap_or(WorkloadClass::Analyst)
@@ -161,6 +172,11 @@ impl Session {
     /// Returns `shoal.takeover_timeout`, or `None` if it is off.
     pub fn get_takeover_timeout(&self) -> Option<Duration> {
         parse_timeout(self.get_value("shoal.takeover_timeout")).filter(|timeout| !timeout.is_zero())
+    }
+
+    /// Returns `shoal.dialect`.
+    pub fn get_dialect(&self) -> Dialect {
+        Dialect::find_by_name(self.get_value("shoal.dialect")).unwrap_or(Dialect::Postgres)
     }
 
     /// Returns `shoal.fragment_cache`.

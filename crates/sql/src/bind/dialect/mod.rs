@@ -121,6 +121,7 @@ impl Binder<'_> {
                 kind: CastKind::Cast | CastKind::DoubleColon,
                 format: None,
             } => {
+                let data_type = &reparse_type(data_type).ok_or_else(create_refusal)?;
                 let target = translate_type(dialect, data_type).ok_or_else(create_refusal)?;
                 let value = self.bind_expr(operand)?;
                 if matches!((dialect, data_type), (Trino, DataType::Timestamp(None, _)))
@@ -136,6 +137,10 @@ impl Binder<'_> {
                 return self.typer.bind_named_cast(value, &target, false);
             }
             Expr::TypedString(literal) => {
+                let literal = &TypedString {
+                    data_type: reparse_type(&literal.data_type).ok_or_else(create_refusal)?,
+                    ..literal.clone()
+                };
                 let data_type =
                     translate_literal_type(dialect, literal).ok_or_else(create_refusal)?;
                 return self.bind_standard_expr(&Expr::TypedString(TypedString {
@@ -227,6 +232,12 @@ fn list_condition_rules(condition: &Expr) -> Vec<(&Expr, OperandRule)> {
         }
     }
     rules
+}
+
+fn reparse_type(data_type: &DataType) -> Option<DataType> {
+    use datafusion::sql::sqlparser::{dialect::GenericDialect, parser::Parser};
+    let text = crate::parse::get_type_text(data_type);
+    Parser::new(&GenericDialect).try_with_sql(&text).ok()?.parse_data_type().ok()
 }
 
 fn translate_type(dialect: Dialect, data_type: &DataType) -> Option<DataType> {

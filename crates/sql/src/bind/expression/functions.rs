@@ -13,6 +13,7 @@ use shoal_core::ErrorKind;
 use shoal_functions::error::wrap_error;
 
 use crate::bind::{Binder, CallKind, create_invalid_error, wrap_parse_error};
+use crate::dialects::Dialect;
 use crate::optimize::plans::any_node;
 use crate::parse::{MAX_SQL_BYTES, fold_identifier, fold_object_name, parse_definition};
 use crate::types::{
@@ -171,7 +172,7 @@ impl Binder<'_> {
     /// Binds the expression `body`, in which `x1`, `x2` and so on are the `arguments`. Its operators and
     /// functions are PostgreSQL's in every dialect.
     pub(crate) fn bind_template(&mut self, body: &str, arguments: Vec<Bound>) -> Result<Bound> {
-        let body = parse_definition(body).map_err(wrap_parse_error)?;
+        let body = parse_definition(body, Dialect::Postgres).map_err(wrap_parse_error)?;
         let outer_arguments = self.template_arguments.replace(arguments);
         let result = self.bind_expr(&body);
         self.template_arguments = outer_arguments;
