@@ -39,21 +39,25 @@ pub(super) fn push_down_conditions(
     let result = add_filter(LogicalPlan::Join(join), other_filters.into_iter().cloned())?;
     let mut result = PushDownFilter::new().rewrite(result, config)?.data;
 
-    let join = get_filtered_join(&mut result)?;
+    let Some(join) = find_filtered_join(&mut result)? else { return Ok(Transformed::yes(result)) };
     join.filter = conjunction(
         join.filter.take().into_iter().chain(fallible_join_conditions.into_iter().cloned()),
     );
     map_left_keys(join, |key| key.alias("key"));
     let result = add_filter(result, fallible_filters.into_iter().cloned())?;
     let mut result = PushDownFilter::new().rewrite(result, config)?.data;
-    map_left_keys(get_filtered_join(&mut result)?, Expr::unalias);
+    if let Some(join) = find_filtered_join(&mut result)? {
+        map_left_keys(join, Expr::unalias);
+    }
     Ok(Transformed::yes(result))
 }
 
-fn get_filtered_join(plan: &mut LogicalPlan) -> Result<&mut Join> {
+/// Returns `None` if the rule has found the filters contradictory, and has removed the join with them.
+fn find_filtered_join(plan: &mut LogicalPlan) -> Result<Option<&mut Join>> {
     match plan {
-        LogicalPlan::Filter(filter) => get_filtered_join(Arc::make_mut(&mut filter.input)),
-        LogicalPlan::Join(join) => Ok(join),
+        LogicalPlan::Filter(filter) => find_filtered_join(Arc::make_mut(&mut filter.input)),
+        LogicalPlan::Join(join) => Ok(Some(join)),
+        LogicalPlan::EmptyRelation(_) => Ok(None),
         _ => internal_err!("filter pushdown has replaced a join"),
     }
 }
