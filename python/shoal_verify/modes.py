@@ -40,6 +40,7 @@ MODES = {
     "forced-skew": Mode(switches=("force-skew", "shuffle-joins")),
     "rewritten-joins": Mode(switches=("force-join-rewrites", "shuffle-joins")),
     "measured-joins": Mode(switches=("measure-joins", "force-join-rewrites")),
+    "indexed-joins": Mode(node_count=2, switches=("force-join-indexes",), run_count=2),
     "killed-driver": Mode(kills_driver=True),
     "fluctuating-memory": Mode(node_count=1, switches=("fluctuate-memory",), run_count=3),
 }

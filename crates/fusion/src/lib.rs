@@ -21,6 +21,7 @@ mod group_index;
 mod groups;
 mod join;
 mod keys;
+mod output_rows;
 mod pipeline;
 mod program;
 mod rows;
@@ -35,12 +36,14 @@ use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::{Stream, TryStreamExt};
-use shoal_scan::{ScanContext, Segment};
+use shoal_scan::{ScanContext, Segment, TableScanExec};
 
 pub use crate::accumulators::{create_groups_accumulator, create_list_accumulator};
 pub use crate::group_index::GroupIndex;
 use crate::groups::GroupingSets;
-pub use crate::join::{BatchJoin, JoinTable};
+use crate::join::IndexReader;
+pub use crate::join::{BatchJoin, JoinTable, is_indexed_build};
+use crate::output_rows::OutputRows;
 use crate::program::{Program, Root};
 use crate::rows::Rows;
 use crate::top_rows::TopRows;
@@ -58,7 +61,7 @@ pub struct BuildSide {
 /// A compiled stage and its join tables, which all attempts of the stage share on a node.
 pub struct FusedPipeline {
     program: Program,
-    tables: Arc<Vec<Arc<JoinTable>>>,
+    tables: Arc<Vec<Option<Arc<JoinTable>>>>,
     _table_reservation: MemoryReservation,
 }
 
@@ -83,27 +86,38 @@ impl FusedPipeline {
         let tables = Arc::new(program.load_tables(builds, context, &reservation).await?);
         if let Some(key) = cache_key.filter(|_| !tables.is_empty()) {
             // This entry keeps a table alive after the table's own entry is evicted.
-            let memory_bytes = tables.iter().map(|table| table.get_memory_bytes()).sum();
+            let memory_bytes = tables.iter().flatten().map(|table| table.get_memory_bytes()).sum();
             scan.insert_join_tables(key, tables.clone(), memory_bytes);
         }
         Ok(Self { program, tables, _table_reservation: reservation })
     }
 
-    /// Returns the output of the plan for `segments`.
+    /// Returns the output of the plan for `segments`, which are those of `scan`.
     pub async fn run(
         &self,
-        scan: &ScanContext,
+        context: &Arc<ScanContext>,
+        scan: &TableScanExec,
         segments: impl Stream<Item = Result<Segment>>,
         reservation: &MemoryReservation,
     ) -> Result<Vec<RecordBatch>> {
         let Program { root, schema, .. } = &self.program;
+        let reader = IndexReader::new(&self.program.joins, context, scan, reservation.new_empty());
         match root {
             Root::Aggregation(aggregation) => {
-                self.fill_sink(GroupingSets::new(aggregation, schema), scan, segments, reservation)
-                    .await
+                self.fill_sink(
+                    GroupingSets::new(aggregation, schema),
+                    reader,
+                    segments,
+                    reservation,
+                )
+                .await
             }
             Root::Ranking(ranking) => {
-                self.fill_sink(TopRows::new(ranking, schema), scan, segments, reservation).await
+                self.fill_sink(TopRows::new(ranking, schema), reader, segments, reservation).await
+            }
+            Root::Rows(columns) => {
+                self.fill_sink(OutputRows::new(columns, schema), reader, segments, reservation)
+                    .await
             }
         }
     }
@@ -111,13 +125,19 @@ impl FusedPipeline {
     async fn fill_sink(
         &self,
         mut sink: impl Sink,
-        scan: &ScanContext,
+        mut reader: IndexReader<'_>,
         segments: impl Stream<Item = Result<Segment>>,
         reservation: &MemoryReservation,
     ) -> Result<Vec<RecordBatch>> {
         let mut segments = pin!(segments);
         while let Some(mut segment) = segments.try_next().await? {
-            Rows::select(&self.program, &self.tables, scan, &mut segment, &mut |rows| {
+            let Self { program, tables, .. } = self;
+            program.filter.apply(reader.context, &mut segment)?;
+            if segment.selection.is_empty() {
+                continue;
+            }
+            let joined_rows = reader.load_joined_rows(&segment).await?;
+            Rows::select(program, tables, &joined_rows, reader.context, &segment, &mut |rows| {
                 sink.add_rows(rows)?;
                 reservation.try_resize(sink.get_memory_bytes())
             })?;

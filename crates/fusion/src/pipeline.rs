@@ -6,7 +6,8 @@ use std::sync::Arc;
 use arrow::datatypes::FieldRef;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{JoinSide, JoinType, NullEquality, Result};
-use datafusion::physical_expr::expressions::Column;
+use datafusion::logical_expr::Operator;
+use datafusion::physical_expr::expressions::{BinaryExpr, Column};
 use datafusion::physical_expr::{PhysicalExprRef, split_conjunction};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::filter::FilterExec;
@@ -16,6 +17,7 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use shoal_scan::{RowExpression, ScanSpec, TableScanExec};
 
 use crate::create_fallback_error;
+use crate::join::is_indexed_build;
 
 /// A plan as a function of a row of its scan and of a row of each build side.
 pub(crate) struct Pipeline {
@@ -32,6 +34,9 @@ pub(crate) struct PipelineJoin {
     /// The original operator.
     pub(crate) plan: Arc<dyn ExecutionPlan>,
     pub(crate) probe_keys: Vec<PhysicalExprRef>,
+    /// Whether a join index finds the pairs. Then the only probe key is a column of the scan, and the
+    /// other equalities are conditions on the pairs.
+    pub(crate) is_indexed: bool,
     /// What a pair must satisfy to match. That of an inner join is among the pipeline's conditions.
     pub(crate) filter: Vec<PhysicalExprRef>,
     /// The build columns among the pipeline's fields.
@@ -120,10 +125,24 @@ impl Pipeline {
         let first_index = self.fields.len();
         self.fields.extend_from_slice(join.build.schema().fields());
         let field_indices = first_index..self.fields.len();
-        let build_columns = create_columns(field_indices.clone());
-        let probe_keys =
+        let mut build_columns = create_columns(field_indices.clone());
+        let mut probe_keys: Vec<_> =
             join.keys.iter().map(|(_, key)| self.resolve(key)).collect::<Result<_>>()?;
         let mut conjuncts = Vec::new();
+        let is_indexed = is_indexed_build(join.build);
+        if is_indexed {
+            for ((key, _), probe_key) in std::iter::zip(&join.keys[1..], probe_keys.split_off(1)) {
+                let key = substitute_columns(key, &build_columns)?;
+                conjuncts.push(Arc::new(BinaryExpr::new(probe_key, Operator::Eq, key)) as _);
+            }
+            // The build side's key then need not be gathered.
+            if let Some(key) = join.keys[0].0.downcast_ref::<Column>()
+                && join.join_type == Inner
+            {
+                build_columns[key.index()] = probe_keys[0].clone();
+            }
+            probe_keys[0] = self.find_equal_probe_key(&probe_keys[0])?;
+        }
         if let Some(filter) = join.filter {
             let get_column = |column: &ColumnIndex| match column.side {
                 JoinSide::Left => build_columns[column.index].clone(),
@@ -143,10 +162,28 @@ impl Pipeline {
         self.joins.push(PipelineJoin {
             plan: plan.clone(),
             probe_keys,
+            is_indexed,
             filter: conjuncts,
             field_indices,
         });
         Ok(self.project(join.projection))
+    }
+
+    /// If `key` is a build key of an inner join, returns the probe key that it equals.
+    fn find_equal_probe_key(&self, key: &PhysicalExprRef) -> Result<PhysicalExprRef> {
+        let get_index = |key: &PhysicalExprRef| key.downcast_ref().map(Column::index);
+        let mut key = key.clone();
+        for join in self.joins.iter().rev() {
+            let parts = JoinParts::from_plan(&join.plan)?;
+            let is_equal = |(build_key, _): &(_, _)| {
+                get_index(build_key)
+                    .is_some_and(|it| Some(join.field_indices.start + it) == get_index(&key))
+            };
+            let index =
+                parts.keys.iter().position(is_equal).filter(|_| parts.join_type == JoinType::Inner);
+            key = index.and_then(|index| join.probe_keys.get(index)).unwrap_or(&key).clone();
+        }
+        Ok(key)
     }
 
     fn project(mut self, indices: Option<&[usize]>) -> Self {

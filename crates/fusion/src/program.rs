@@ -16,9 +16,9 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::sorts::sort::SortExec;
 use itertools::Itertools;
 use shoal_scan::{RowExpression, SegmentExpression, SegmentFilter};
-use shoal_vector::has_integer_form;
+use shoal_vector::{Vector, has_integer_form};
 
-use crate::join::{JoinTable, TableSpec};
+use crate::join::{IndexedJoin, JoinTable, TableSpec};
 use crate::pipeline::{JoinParts, Pipeline, create_columns, substitute_columns};
 use crate::{BuildSide, create_fallback_error};
 
@@ -37,7 +37,9 @@ pub(crate) struct Program<R = Root> {
 
 pub(crate) enum Root {
     Aggregation(Aggregation),
-    Ranking(Ranking),
+    Ranking(Box<Ranking>),
+    /// The output columns of an indexed join.
+    Rows(Vec<Operand>),
 }
 
 /// Its output is the keys, the grouping ID if it has one, and then the state of each aggregate.
@@ -64,11 +66,17 @@ pub(crate) struct Ranking {
 pub(crate) struct Join {
     pub(crate) join_type: JoinType,
     pub(crate) probe_keys: Vec<Operand>,
-    pub(crate) table: TableSpec,
+    pub(crate) build: Build,
     /// What a pair of rows with equal keys must satisfy to match.
     pub(crate) filter: Vec<Operand>,
     /// The conditions that can be tested once this join and those below it are done.
     pub(crate) conditions: Vec<Operand>,
+}
+
+/// How a join finds the rows of its build side.
+pub(crate) enum Build {
+    Table(TableSpec),
+    Indexed(Box<IndexedJoin>),
 }
 
 /// What an operand is for, which decides the form in which it is cached.
@@ -84,6 +92,9 @@ pub(crate) enum Operand {
     Scan(SegmentExpression),
     /// It reads one build side alone, and is evaluated once for each build row.
     Attribute { join_index: usize, attribute_index: usize },
+    /// It reads the build side of an indexed join alone, and is cached with the joined columns.
+    /// An outer join has its value for a row without a match.
+    Joined { join_index: usize, expression: SegmentExpression, unmatched_value: Option<Vector> },
     /// It reads several inputs, and is evaluated for each row.
     Mixed { expression: RowExpression, inputs: Vec<Operand> },
 }
@@ -112,7 +123,10 @@ pub(crate) enum NativeFunction {
 impl Program {
     pub(crate) fn compile(plan: &Arc<dyn ExecutionPlan>) -> Result<Self> {
         let [input] = plan.children()[..] else {
-            return Err(create_fallback_error("the root is not unary"));
+            let columns = create_columns(0..plan.schema().fields().len());
+            return Self::compile_pipeline(&Pipeline::flatten(plan)?, plan.schema(), |compiler| {
+                compiler.compile_operands(&columns).map(Root::Rows)
+            });
         };
         Self::compile_pipeline(&Pipeline::flatten(input)?, plan.schema(), |compiler| {
             compiler.compile_root(plan)
@@ -142,9 +156,12 @@ impl<R> Program<R> {
                 .map(|key| compiler.place_operand(key, Usage::Value))
                 .try_collect()?;
             let parts = JoinParts::from_plan(&join.plan)?;
-            let (join_type, table) = (parts.join_type, TableSpec::new(&parts)?);
-            let (filter, conditions) = Default::default();
-            compiler.joins.push(Join { join_type, probe_keys, table, filter, conditions });
+            let build = match join.is_indexed {
+                true => Build::Indexed(IndexedJoin::new(pipeline, join, &parts)?.into()),
+                false => Build::Table(TableSpec::new(&parts)?),
+            };
+            let (join_type, (filter, conditions)) = (parts.join_type, Default::default());
+            compiler.joins.push(Join { join_type, probe_keys, build, filter, conditions });
             let filter = join
                 .filter
                 .iter()
@@ -168,16 +185,21 @@ impl<R> Program<R> {
         Ok(Self { filter, joins: compiler.joins, root, schema })
     }
 
-    /// `builds` correspond to the program's joins.
+    /// `builds` correspond to the program's joins. An indexed one has no table.
     pub(crate) async fn load_tables(
         &self,
         builds: &[BuildSide],
         context: &Arc<TaskContext>,
         reservation: &MemoryReservation,
-    ) -> Result<Vec<Arc<JoinTable>>> {
+    ) -> Result<Vec<Option<Arc<JoinTable>>>> {
         let mut tables = Vec::new();
         for (join, build) in self.joins.iter().zip(builds) {
-            tables.push(Box::pin(join.table.load_table(build, context, reservation)).await?);
+            tables.push(match &join.build {
+                Build::Table(it) => {
+                    Some(Box::pin(it.load_table(build, context, reservation)).await?)
+                }
+                Build::Indexed(_) => None,
+            });
         }
         Ok(tables)
     }
@@ -206,12 +228,12 @@ impl Compiler<'_> {
         {
             // The other keys are evaluated at each of several sorts, which must agree.
             sort.expr().iter().try_for_each(|key| RowExpression::check_support(&key.expr))?;
-            Ok(Root::Ranking(Ranking {
+            Ok(Root::Ranking(Box::new(Ranking {
                 ordering: sort.expr().clone(),
                 limit,
                 first_key: self.compile_operand(&sort.expr().first().expr)?,
                 outputs: self.compile_operands(&create_columns(0..plan.schema().fields().len()))?,
-            }))
+            })))
         } else {
             Err(create_fallback_error(
                 "the root is neither a partial aggregate nor a sort with a small limit",
@@ -323,9 +345,13 @@ impl Compiler<'_> {
                 let build_indices =
                     (0..self.pipeline.fields.len()).map(|it| it.saturating_sub(first_index));
                 let expression = substitute_columns(resolved, &create_columns(build_indices))?;
-                let attribute_index =
-                    self.joins[join_index].table.add_attribute(&expression, usage)?;
-                Operand::Attribute { join_index, attribute_index }
+                match &mut self.joins[join_index].build {
+                    Build::Table(table) => {
+                        let attribute_index = table.add_attribute(&expression, usage)?;
+                        Operand::Attribute { join_index, attribute_index }
+                    }
+                    Build::Indexed(join) => join.add_operand(join_index, &expression, usage)?,
+                }
             }
             _ => self.place_mixed_operand(resolved)?,
         })

@@ -1,5 +1,7 @@
 //! The rows of one segment on their way through the filters and joins.
 
+mod indexed;
+
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -9,8 +11,8 @@ use shoal_vector::loops::update_pairs;
 use shoal_vector::{Codes, Selection, Vector, with_codes};
 
 use crate::check_preemption;
-use crate::join::{JoinTable, Matches};
-use crate::program::{Join, Operand, Program};
+use crate::join::{JoinTable, JoinedRows, Matches};
+use crate::program::{Build, Join, Operand, Program};
 
 /// Below this share of selected rows, copying those is cheaper than carrying the rest along.
 const MIN_SELECTED_PERCENT: usize = 40;
@@ -22,29 +24,42 @@ type Consumer<'a> = &'a mut dyn FnMut(&mut Rows) -> Result<()>;
 #[derive(Clone)]
 pub(crate) struct Rows<'a> {
     context: &'a ScanContext,
-    tables: &'a [Arc<JoinTable>],
+    tables: &'a [Option<Arc<JoinTable>>],
+    /// For each indexed join, by its index among all joins, the matches of the segment's rows.
+    joined_rows: &'a [Vec<JoinedRows>],
     segment: &'a Segment,
     /// The rows of the segment that remain, if they were compacted. All else refers to these.
     segment_indices: Option<Codes>,
     selection: Selection,
     /// The matching build row for each join so far.
-    build_rows: Vec<Codes>,
+    build_rows: Vec<BuildRows<'a>>,
+}
+
+#[derive(Clone)]
+enum BuildRows<'a> {
+    /// Rows of the join's table.
+    Table(Codes),
+    /// The rows of joined columns at some indices, or else all of them.
+    Joined(&'a Segment, Option<Codes>),
+    /// No row has a match in an indexed join.
+    Unmatched,
 }
 
 impl<'a> Rows<'a> {
-    /// Applies the program's filters and joins, and passes the resulting rows, if any, to `consume`.
+    /// Applies the program's joins to a filtered `segment`, and passes the resulting rows, if any, to `consume`.
     pub(crate) fn select<R>(
         program: &Program<R>,
-        tables: &'a [Arc<JoinTable>],
+        tables: &'a [Option<Arc<JoinTable>>],
+        joined_rows: &'a [Vec<JoinedRows>],
         context: &'a ScanContext,
-        segment: &'a mut Segment,
+        segment: &'a Segment,
         consume: Consumer,
     ) -> Result<()> {
-        program.filter.apply(context, segment)?;
         let selection = segment.selection.clone();
         let rows = Self {
             context,
             tables,
+            joined_rows,
             segment,
             segment_indices: None,
             selection,
@@ -64,10 +79,13 @@ impl<'a> Rows<'a> {
         if self.selection.is_empty() {
             return Ok(());
         }
+        if let Some(Join { build: Build::Indexed(_), .. }) = joins.first() {
+            return self.apply_indexed_join(joins, consume);
+        }
         self.compact_if_sparse();
         let Some((join, later_joins)) = joins.split_first() else { return consume(&mut self) };
         let (index, row_count) =
-            (&self.tables[self.build_rows.len()].index, self.selection.get_row_count());
+            (&self.get_table(self.build_rows.len()).index, self.selection.get_row_count());
         let keys = join.probe_keys.iter().map(|key| self.evaluate(key));
         let mut build_rows = index.find_rows(&keys.collect::<Result<Vec<_>>>()?, row_count)?;
         if index.has_duplicates() {
@@ -85,8 +103,12 @@ impl<'a> Rows<'a> {
                 _ => self.selection.retain_codes(&build_rows, 1..=u64::MAX),
             }
         }
-        self.build_rows.push(build_rows);
+        self.build_rows.push(BuildRows::Table(build_rows));
         self.apply_joins(&join.conditions, later_joins, consume)
+    }
+
+    fn get_table(&self, join_index: usize) -> &'a JoinTable {
+        self.tables[join_index].as_ref().expect("a join that is not indexed has a table")
     }
 
     /// Returns `build_rows`, with 0 where the pair fails the filter of `join`.
@@ -96,7 +118,7 @@ impl<'a> Rows<'a> {
         }
         let mut pairs = self.clone();
         pairs.selection.retain_codes(&build_rows, 1..=u64::MAX);
-        pairs.build_rows.push(build_rows.clone());
+        pairs.build_rows.push(BuildRows::Table(build_rows.clone()));
         pairs.apply_conditions(&join.filter)?;
         Ok(with_codes!(&build_rows, |rows| {
             let mut rows = rows.to_vec();
@@ -115,7 +137,7 @@ impl<'a> Rows<'a> {
         last_rows: &Codes,
         consume: Consumer,
     ) -> Result<Vec<bool>> {
-        let (join, index) = (&joins[0], &self.tables[self.build_rows.len()].index);
+        let (join, index) = (&joins[0], &self.get_table(self.build_rows.len()).index);
         let returns_pairs = matches!(join.join_type, JoinType::Inner | JoinType::Right);
         let mut matches = Matches::new(last_rows, self.selection.clone());
         let mut is_matched = vec![false; self.selection.get_row_count()];
@@ -125,7 +147,7 @@ impl<'a> Rows<'a> {
             check_preemption()?;
             let mut pairs = self.clone();
             pairs.take_rows(probe_rows.clone().into());
-            pairs.build_rows.push(build_rows.into());
+            pairs.build_rows.push(BuildRows::Table(build_rows.into()));
             pairs.apply_conditions(&join.filter)?;
             for (&row, &is_match) in probe_rows.iter().zip(&*pairs.selection.get_mask()) {
                 is_matched[row as usize] |= is_match;
@@ -181,8 +203,13 @@ impl<'a> Rows<'a> {
                 None => expression.evaluate(self.context, self.segment)?,
             },
             &Operand::Attribute { join_index, attribute_index } => {
-                let attribute = &self.tables[join_index].attributes[attribute_index];
-                attribute.take_rows(&self.build_rows[join_index])?
+                let BuildRows::Table(rows) = &self.build_rows[join_index] else {
+                    unreachable!("an attribute belongs to a table")
+                };
+                self.get_table(join_index).attributes[attribute_index].take_rows(rows)?
+            }
+            Operand::Joined { join_index, expression, unmatched_value } => {
+                self.evaluate_joined(*join_index, expression, unmatched_value.as_ref())?
             }
             Operand::Mixed { expression, inputs } => {
                 let inputs = inputs.iter().map(|input| self.evaluate(input));
@@ -209,9 +236,17 @@ impl<'a> Rows<'a> {
     /// Keeps and selects the rows at `indices`, which may repeat.
     fn take_rows(&mut self, indices: Codes) {
         self.selection = Selection::new(indices.get_count());
-        for rows in self.build_rows.iter_mut().chain(&mut self.segment_indices) {
-            *rows = rows.take_rows(&indices);
+        let take_indices = |known: &mut Option<Codes>| {
+            *known =
+                Some(known.as_ref().map_or_else(|| indices.clone(), |it| it.take_rows(&indices)));
+        };
+        for rows in &mut self.build_rows {
+            match rows {
+                BuildRows::Table(rows) => *rows = rows.take_rows(&indices),
+                BuildRows::Joined(_, rows) => take_indices(rows),
+                BuildRows::Unmatched => {}
+            }
         }
-        self.segment_indices.get_or_insert(indices);
+        take_indices(&mut self.segment_indices);
     }
 }

@@ -66,7 +66,8 @@ pub(crate) fn decode_scan_ranges(plan: PlanRef, encoded: &[u8]) -> Result<PlanRe
     };
     let (spec, predicate) = (Arc::clone(scan.get_spec()), scan.get_predicate().cloned());
     let statistics = Statistics::try_from(&statistics)?;
-    Ok(Arc::new(TableScanExec::new(spec, predicate, scan.get_splits().to_vec(), statistics)))
+    let copy = TableScanExec::new(spec, predicate, scan.get_splits().to_vec(), statistics);
+    Ok(Arc::new(if scan.is_indexed() { copy.into_indexed() } else { copy }))
 }
 
 fn compute_statistics(plan: &PlanRef) -> Result<Arc<Statistics>> {

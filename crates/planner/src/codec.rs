@@ -41,6 +41,7 @@ enum Operator {
     WorkTable { name: String },
     Skew(SkewOperator),
     KeyFilter(KeyFilter),
+    IndexedScan(Box<Self>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -96,11 +97,12 @@ impl PhysicalExtensionCodec for OperatorCodec {
 
 fn describe_operator(plan: &PlanRef) -> Result<Operator> {
     Ok(if let Some(scan) = plan.downcast_ref::<TableScanExec>() {
-        Operator::TableScan {
+        let operator = Operator::TableScan {
             spec: Arc::clone(scan.get_spec()),
             predicate: scan.get_predicate().map(encode_expression).transpose()?,
             splits: scan.get_splits().to_vec(),
-        }
+        };
+        if scan.is_indexed() { Operator::IndexedScan(operator.into()) } else { operator }
     } else if let Some(exchange) = Exchange::from_plan(plan) {
         Operator::Exchange(exchange.get_input())
     } else if plan.is::<OperatorExec<Concat>>() {
@@ -133,6 +135,11 @@ fn create_operator(
         Operator::TableScan { spec, predicate, splits } => {
             let predicate = predicate.map(decode).transpose()?;
             Arc::new(TableScanExec::new(spec, predicate, splits, Statistics::new_unknown(&schema)))
+        }
+        Operator::IndexedScan(scan) => {
+            let scan = create_operator(*scan, schema, inputs, context)?;
+            let scan = scan.downcast_ref::<TableScanExec>().cloned();
+            Arc::new(scan.ok_or_else(|| create_format_error("expected a scan"))?.into_indexed())
         }
         Operator::Exchange(input) => Exchange::create_leaf(input, schema, None),
         Operator::Concat { ordering } => {

@@ -75,6 +75,8 @@ pub struct SplitOptions {
     pub forces_join_rewrites: bool,
     /// What decides whether a join is broadcast, and which of its inputs.
     pub join_choice: JoinChoice,
+    /// Which joins use a join index.
+    pub join_indexes: JoinIndexes,
     /// Whether workers may cache and reuse partial results.
     pub is_fragment_cache_enabled: bool,
 }
@@ -87,6 +89,17 @@ pub enum SkewHandling {
     /// Those with a large estimated input. A sample then decides which keys are hot.
     Adaptive,
     /// All, and every sampled key counts as hot. It is slow, and lets small tests cover every path.
+    Forced,
+}
+
+/// Which joins use a join index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JoinIndexes {
+    /// None. It is the control in journal/join-indexes.md.
+    Off,
+    /// Those of two large tables whose files are clustered by the key.
+    Adaptive,
+    /// All that can, so that small tests cover them.
     Forced,
 }
 
@@ -116,7 +129,24 @@ impl Default for SplitOptions {
         let join_choice = switch.map_or(JoinChoice::Measured, |(_, choice)| choice);
         let limit_scan_bytes = |bytes| if join_choice == JoinChoice::Forced { 0 } else { bytes };
         let limit_bytes = |bytes| if TestSwitch::ShuffleJoins.is_enabled() { 0 } else { bytes };
+        let join_indexes = if TestSwitch::ForceJoinIndexes.is_enabled() {
+            JoinIndexes::Forced
+        } else if [
+            TestSwitch::NoJoinIndexes,
+            TestSwitch::ShuffleJoins,
+            TestSwitch::NoFusion,
+            TestSwitch::NoCaches,
+        ]
+        .into_iter()
+        .any(TestSwitch::is_enabled)
+            || matches!(join_choice, JoinChoice::Broadcast(_))
+        {
+            JoinIndexes::Off
+        } else {
+            JoinIndexes::Adaptive
+        };
         Self {
+            join_indexes,
             is_fragment_cache_enabled: true,
             forces_join_rewrites: TestSwitch::ForceJoinRewrites.is_enabled(),
             node_count: 1,

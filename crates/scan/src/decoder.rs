@@ -160,8 +160,10 @@ impl RowGroupDecoder {
         let mut columns = (0..column_count).map(read_vector).collect::<Result<Vec<_>>>()?;
         let keys = columns.split_off(spec.schema.fields().len());
         let mut segment = Segment {
-            row_group: self.loaded.row_group.key,
+            row_group: Some(self.loaded.row_group.key),
             index: self.segment_index,
+            split_index: self.loaded.row_group.split_index,
+            first_position: start,
             columns,
             selection: Selection::new(row_count),
         };
@@ -181,7 +183,11 @@ impl RowGroupDecoder {
             }
             self.live_rows.push(live_rows);
             if self.is_finished() && self.loaded.row_group.pages.is_none() {
-                row_filter.publish_mask(context, segment.row_group, mem::take(&mut self.live_rows));
+                row_filter.publish_mask(
+                    context,
+                    self.loaded.row_group.key,
+                    mem::take(&mut self.live_rows),
+                );
             }
             let deleted_count = row_count - segment.selection.get_selected_count();
             context.counters.deleted_rows.increment(deleted_count as u64);

@@ -40,6 +40,8 @@ pub struct TableScanExec {
     statistics: Option<Arc<Statistics>>,
     row_width_bytes: u64,
     fragment_key: Option<u128>,
+    /// See [`Self::into_indexed`].
+    pub(crate) is_indexed: bool,
 }
 
 impl TableScanExec {
@@ -68,6 +70,7 @@ impl TableScanExec {
             properties: Arc::new(properties),
             statistics: Some(Arc::new(statistics)),
             fragment_key: None,
+            is_indexed: false,
         }
     }
 
@@ -102,6 +105,7 @@ impl TableScanExec {
             statistics: self.statistics.clone().filter(|_| TestSwitch::CheckClaims.is_enabled()),
             row_width_bytes: self.row_width_bytes,
             fragment_key: self.fragment_key,
+            is_indexed: self.is_indexed,
         }
     }
 
@@ -129,7 +133,9 @@ impl TableScanExec {
     /// its first poll.
     pub async fn prefetch(&self, context: &Arc<ScanContext>) -> Result<Self> {
         let mut scan = self.clone();
-        scan.loader.read_ahead(context).await?;
+        if !self.is_indexed {
+            scan.loader.read_ahead(context).await?;
+        }
         Ok(scan)
     }
 
@@ -164,6 +170,7 @@ impl DisplayAs for TableScanExec {
         let (columns, split_count) = (names.join(", "), self.get_splits().len());
         write!(formatter, "TableScanExec: table={table_name}, ")?;
         write!(formatter, "columns=[{columns}], splits={split_count}")?;
+        formatter.write_str(if self.is_indexed { ", by join index" } else { "" })?;
         match self.get_predicate() {
             Some(predicate) => write!(formatter, ", predicate={predicate}"),
             None => Ok(()),

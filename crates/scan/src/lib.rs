@@ -40,6 +40,7 @@ mod footer_repair;
 mod fragment_cache;
 mod int96;
 mod intervals;
+mod joined_rows;
 mod julian;
 mod legacy_lists;
 mod legacy_zones;
@@ -79,6 +80,7 @@ pub use fragment_cache::{
     ReusePlan, ScanScope, ScopedResult, UnitResult,
 };
 pub use int96::has_undeclared_zone;
+pub use joined_rows::RowOrigin;
 pub use ranges::{ColumnRange, declare_ranges, remove_split_details};
 pub use segment::Segment;
 pub use sharing::WeakMap;

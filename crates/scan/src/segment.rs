@@ -10,8 +10,13 @@ use crate::cache::{ColumnKey, DerivedKey, RowGroupKey};
 
 /// Consecutive rows of one row group. Every query sees the same boundaries.
 pub struct Segment {
-    pub(crate) row_group: RowGroupKey,
+    /// `None` if nothing is cached for these rows.
+    pub(crate) row_group: Option<RowGroupKey>,
     pub(crate) index: usize,
+    /// The index among the splits of the scan.
+    pub(crate) split_index: usize,
+    /// The position of the first row in its file.
+    pub(crate) first_position: u64,
     /// The scan's columns, with the rows that are not selected.
     pub(crate) columns: Vec<Vector>,
     /// The rows that no delete or filter has removed.
@@ -27,7 +32,8 @@ impl Segment {
         definition: u128,
         compute: impl FnOnce() -> Result<Vector, E>,
     ) -> Result<Vector, E> {
-        let column = ColumnKey { row_group: self.row_group, definition };
+        let Some(row_group) = self.row_group else { return compute() };
+        let column = ColumnKey { row_group, definition };
         context
             .cache
             .get_or_derive_vector(DerivedKey { column, segment_index: self.index }, compute)

@@ -160,7 +160,8 @@ fn copy_plan(
     if let Some(shared) = shared_builds.filter(|_| has_shared_build(plan)) {
         let probe = copy_plan(children[1], scope, shared_builds, leaves)?;
         let copy = replace_children(plan, vec![Arc::clone(children[0]), probe])?;
-        return shared.wrap_join(plan, copy, || copy_build(plan, shared));
+        let copy = shared.wrap_join(plan, copy, || copy_build(plan, shared))?;
+        return shared.indexed_joins.wrap_join(plan, copy, || copy_fusible_builds(plan, shared));
     }
     // Without `shared_builds`, the query has already been refused memory.
     if let (LeafScope::Attempt, None) = (scope, shared_builds) {

@@ -42,7 +42,8 @@ impl FusedStage {
         OperatorExec::create_replacement(attempt, Vec::new(), &pipeline)
     }
 
-    async fn run(
+    /// Returns `None` if the fused pipeline declines.
+    pub(crate) async fn run(
         &self,
         scan: &TableScanExec,
         scan_context: &Arc<ScanContext>,
@@ -62,9 +63,8 @@ impl FusedStage {
         let segments = scan.read_segments(Arc::clone(scan_context));
         let segments = segments.map_err(|error| DataFusionError::External(error.into()));
         let reservation = MemoryConsumer::new("a fused stage").register(context.memory_pool());
-        self.check(
-            fused.run(scan_context, yield_between_batches(segments.boxed()), &reservation).await,
-        )
+        let segments = yield_between_batches(segments.boxed());
+        self.check(fused.run(scan_context, scan, segments, &reservation).await)
     }
 
     /// Fails only if the attempt was cancelled, which is no reason for the others to give up.

@@ -3,6 +3,7 @@
 pub(crate) mod aggregate;
 pub(crate) mod distinct;
 pub(crate) mod fused;
+pub(crate) mod indexed_join;
 pub(crate) mod join;
 pub(crate) mod pacing;
 pub(crate) mod preemptible;

@@ -114,11 +114,13 @@ pub(crate) fn is_pacing(plan: &PlanRef) -> bool {
     plan.is::<OperatorExec<Pace>>()
 }
 
-/// Returns `plan` without the [`Pace`]s between its root and its last leaf.
+/// Returns `plan` without its [`Pace`]s.
 pub(crate) fn remove_pacing(plan: &PlanRef) -> Result<PlanRef> {
-    let mut children: Vec<_> = plan.children().into_iter().cloned().collect();
-    let Some(last) = children.last_mut() else { return Ok(Arc::clone(plan)) };
-    *last = remove_pacing(last)?;
+    let mut children =
+        plan.children().into_iter().map(remove_pacing).collect::<Result<Vec<_>>>()?;
+    if children.is_empty() {
+        return Ok(Arc::clone(plan));
+    }
     if is_pacing(plan) { Ok(children.remove(0)) } else { replace_children(plan, children) }
 }
 

@@ -16,12 +16,16 @@ use shoal_planner::{BatchStream, OperatorExec, PlanRef, StreamOperator, has_orde
 use tokio::sync::OnceCell;
 
 use crate::attempt::stage::replace_children;
+use crate::operators::indexed_join::IndexedJoins;
 use crate::operators::join::compile_batch_join;
 use crate::wrap_error;
 
 /// The builds of a template, by the address of their join.
 #[derive(Default)]
-pub(crate) struct SharedBuilds(Mutex<FxHashMap<usize, Option<Arc<SharedBuild>>>>);
+pub(crate) struct SharedBuilds {
+    tables: Mutex<FxHashMap<usize, Option<Arc<SharedBuild>>>>,
+    pub(crate) indexed_joins: IndexedJoins,
+}
 
 struct SharedBuild {
     join: Arc<BatchJoin>,
@@ -40,7 +44,7 @@ impl SharedBuilds {
     ) -> Result<PlanRef> {
         let address = Arc::as_ptr(join).addr();
         // `copy_build` takes the lock too, if the build side has joins.
-        let known = self.0.lock().get(&address).cloned();
+        let known = self.tables.lock().get(&address).cloned();
         let build = match known {
             Some(build) => build,
             None => {
@@ -55,7 +59,7 @@ impl SharedBuilds {
                         })),
                         None => None,
                     };
-                self.0.lock().entry(address).or_insert(build).clone()
+                self.tables.lock().entry(address).or_insert(build).clone()
             }
         };
         let Some(build) = build else { return Ok(copy) };

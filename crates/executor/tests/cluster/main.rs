@@ -7,6 +7,7 @@ mod fragment_cache;
 mod fusion;
 mod fuzz;
 mod harness;
+mod join_indexes;
 mod memory;
 mod random_queries;
 mod rewrites;

@@ -11,11 +11,17 @@ use shoal_vector::{Code, Codes, Selection, Vector, with_codes};
 
 use super::integer_map::IntegerMap;
 use super::key_ids::KeyIds;
-use super::table::TableSpec;
 use crate::create_fallback_error;
 
 /// Looking up each code once pays if a key has this many times more rows.
 const MIN_ROWS_PER_CODE: usize = 4;
+
+#[derive(Clone, Copy, Hash)]
+pub(super) struct IndexOptions {
+    pub(super) matches_nulls: bool,
+    /// Whether it matters which rows have a key, and not only whether any does.
+    pub(super) needs_rows: bool,
+}
 
 pub(crate) struct RowIndex {
     keys: Vec<KeyIds>,
@@ -28,13 +34,13 @@ pub(crate) struct RowIndex {
 impl RowIndex {
     /// Each of `keys` is a column in parts of `part_lengths`.
     pub(super) fn build(
-        spec: &TableSpec,
+        options: IndexOptions,
         keys: &[Vec<Vector>],
         part_lengths: &[usize],
         reservation: &MemoryReservation,
     ) -> Result<Self> {
         let create_ids =
-            |parts: &Vec<_>| KeyIds::new(parts, keys.len() > 1, spec.matches_nulls, reservation);
+            |parts: &Vec<_>| KeyIds::new(parts, keys.len() > 1, options.matches_nulls, reservation);
         let key_ids: Vec<_> = keys.iter().map(create_ids).try_collect()?;
         let max_id =
             (key_ids.iter().try_fold(1, |product, ids| ids.max_id.checked_mul(product)))
@@ -49,7 +55,7 @@ impl RowIndex {
         });
         reservation.try_grow(row_count * size_of::<u32>())?;
         let mut previous_rows = Vec::new();
-        let link_rows = spec.needs_rows.then_some(|row: u32, previous: u32| {
+        let link_rows = options.needs_rows.then_some(|row: u32, previous: u32| {
             previous_rows.resize(row_count + 1, 0);
             previous_rows[row as usize] = previous;
         });
@@ -135,6 +141,6 @@ impl Matches {
     }
 }
 
-fn narrow_codes(codes: &Codes) -> Vec<u32> {
+pub(crate) fn narrow_codes(codes: &Codes) -> Vec<u32> {
     with_codes!(codes, |codes| codes.iter().map(|code| code.widen() as u32).collect())
 }

@@ -2,16 +2,20 @@
 //!
 //! `table` collects the build side, `key_ids` turns each key into an integer, and `index` finds the
 //! rows that have it. Build rows are numbered from 1, and row 0 stands for no match. A fused stage
-//! probes the table in `crate::rows`, and any other in `probe`.
+//! probes the table in `crate::rows`, and any other in `probe`. A join of two large tables needs no
+//! table if it is `indexed`.
 
 mod index;
+mod indexed;
 mod integer_map;
 mod key_ids;
 mod probe;
 mod source;
 mod table;
 
-pub(crate) use self::index::Matches;
+pub(crate) use self::index::{Matches, narrow_codes};
+pub use self::indexed::is_indexed_build;
+pub(crate) use self::indexed::{IndexReader, IndexedJoin, JoinedRows};
 pub use self::probe::BatchJoin;
 pub use self::table::JoinTable;
 pub(crate) use self::table::TableSpec;

@@ -29,7 +29,7 @@ pub(super) struct ScanSource<'a> {
     scan: &'a TableScanExec,
     pipeline: Pipeline,
     program: Program<Vec<Operand>>,
-    tables: Vec<Arc<JoinTable>>,
+    tables: Vec<Option<Arc<JoinTable>>>,
     _table_reservation: MemoryReservation,
 }
 
@@ -48,6 +48,9 @@ impl<'a> ScanSource<'a> {
             .ok_or_else(|| create_fallback_error("a build side reads no table"))?;
         let pipeline = Pipeline::flatten(&build.plan)?;
         let program = Program::compile_outputs(&pipeline, build.plan.schema())?;
+        if pipeline.joins.iter().any(|join| join.is_indexed) {
+            return Err(create_fallback_error("a build side has an indexed join"));
+        }
         let tables = program.load_tables(&build.builds, context, &reservation).await?;
         Ok(Self { scan, pipeline, program, tables, _table_reservation: reservation })
     }
@@ -58,7 +61,7 @@ impl<'a> ScanSource<'a> {
         let spec =
             postcard::to_stdvec(spec).map_err(|error| DataFusionError::External(error.into()))?;
         (spec, self.scan.get_splits(), joins.len()).hash(hasher);
-        for (join, table) in self.program.joins.iter().zip(&self.tables) {
+        for (join, table) in self.program.joins.iter().zip(self.tables.iter().flatten()) {
             (join.join_type, table.cache_key).hash(hasher);
         }
         let predicate = Vec::from_iter(self.scan.get_predicate().cloned());
@@ -70,7 +73,7 @@ impl<'a> ScanSource<'a> {
                 (expression.compute_definition()?, expression.get_input_indices()).hash(hasher);
             }
         }
-        Ok(self.tables.iter().all(|table| table.cache_key.is_some()))
+        Ok(self.tables.iter().flatten().all(|table| table.cache_key.is_some()))
     }
 
     pub(super) async fn read_parts(
@@ -81,7 +84,8 @@ impl<'a> ScanSource<'a> {
         let segments = self.scan.read_segments(Arc::clone(context));
         let mut segments = pin!(segments.map_err(|error| DataFusionError::External(error.into())));
         while let Some(mut segment) = segments.try_next().await? {
-            Rows::select(&self.program, &self.tables, context, &mut segment, &mut |rows| {
+            self.program.filter.apply(context, &mut segment)?;
+            Rows::select(&self.program, &self.tables, &[], context, &segment, &mut |rows| {
                 if !rows.get_selection().is_full() {
                     rows.compact();
                 }

@@ -15,7 +15,7 @@ use shoal_scan::{RowExpression, ScanContext};
 use shoal_vector::{CodedVector, Values, Vector};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::index::RowIndex;
+use super::index::{IndexOptions, RowIndex};
 use super::key_ids::KeyIds;
 use super::source::{BuildPart, ScanSource};
 use crate::content_hash::hash_arrays;
@@ -36,9 +36,7 @@ pub(crate) struct TableSpec {
     schema: SchemaRef,
     keys: Vec<RowExpression>,
     attributes: Vec<(RowExpression, Usage)>,
-    pub(super) matches_nulls: bool,
-    /// Whether it matters which rows have a key, and not only whether any does.
-    pub(super) needs_rows: bool,
+    options: IndexOptions,
 }
 
 /// The rows of a build side, by their keys.
@@ -69,8 +67,7 @@ impl TableSpec {
             schema,
             keys,
             attributes: Vec::new(),
-            matches_nulls: join.matches_nulls,
-            needs_rows,
+            options: IndexOptions { matches_nulls: join.matches_nulls, needs_rows },
         })
     }
 
@@ -156,8 +153,7 @@ impl TableSpec {
 
     fn create_hasher(&self) -> Result<Box<Xxh3Default>> {
         let mut hasher = Box::<Xxh3Default>::default();
-        (self.matches_nulls, self.needs_rows, self.keys.len(), self.attributes.len())
-            .hash(&mut hasher);
+        (self.options, self.keys.len(), self.attributes.len()).hash(&mut hasher);
         self.schema.fields().iter().map(|field| field.data_type()).collect_vec().hash(&mut hasher);
         self.attributes.iter().for_each(|(_, usage)| usage.hash(&mut hasher));
         for expression in self.list_expressions() {
@@ -237,7 +233,8 @@ impl<'a> TableBuilder<'a> {
             })
         });
         let attributes = attributes.try_collect()?;
-        let index = RowIndex::build(spec, &self.columns, &self.part_lengths, &self.reservation)?;
+        let index =
+            RowIndex::build(spec.options, &self.columns, &self.part_lengths, &self.reservation)?;
         let table = JoinTable { index, attributes, row_count, cache_key: None };
         drop(self);
         reservation.try_grow(table.get_memory_bytes())?;

@@ -108,6 +108,10 @@ impl Splitter<'_> {
         demand: Demand,
     ) -> Result<Option<States>> {
         let join = Join::from_plan(plan).expect("a hash join is a join");
+        // Grouping by a key of a large table costs more than a join through its index.
+        if self.find_indexed_side(&join).is_some() {
+            return Ok(None);
+        }
         let left_count = original.left.schema().fields().len();
         let get_range =
             |side| if side == JoinSide::Left { 0..left_count } else { left_count..usize::MAX };

@@ -228,11 +228,15 @@ impl Splitter<'_> {
             self.split_into_single_task(join.plan, is_ordered)
         } else if let Some(reordered) = self.reorder_joins(join.plan)? {
             self.split(&reordered, false)
+        } else if let Some(indexed) = self.split_indexed_join(join, false)? {
+            Ok(indexed)
         } else if let Some(reduced) = self.reduce_join_input(join)? {
             self.ordered_joins.push(Arc::clone(&reduced));
             self.split(&reduced, false)
         } else if let Some(broadcast) = self.choose_broadcast(join)? {
             self.split_broadcast_join(join, broadcast)
+        } else if let Some(indexed) = self.split_indexed_join(join, true)? {
+            Ok(indexed)
         } else if join.can_shuffle() {
             self.split_shuffle_join(join)
         } else {

@@ -15,7 +15,7 @@ use super::columns::{
     list_output_expressions, list_read_columns, name_expressions, reindex_columns, select_columns,
 };
 use super::distribution::get_key_columns;
-use super::join::{create_hash_join, list_joined_columns};
+use super::join::{Join, create_hash_join, list_joined_columns};
 use crate::PlanRef;
 use crate::analysis::{has_limit, has_volatile_expression};
 use crate::nesting::run_with_stack;
@@ -61,9 +61,10 @@ impl Splitter<'_> {
                     graph.join_pair(pair, &output_ids).transpose().map(|it| it.map(|it| (pair, it)))
                 })
                 .try_collect()?;
-            let best = candidates
-                .into_iter()
-                .min_by_key(|(_, (joined, _))| self.estimator.estimate_rows(&joined.plan) as u64);
+            // A table that has been joined to another cannot be the build side of an index.
+            let best = candidates.into_iter().min_by_key(|(_, (Relation { plan, .. }, _))| {
+                (!self.is_indexed(plan), self.estimator.estimate_rows(plan) as u64)
+            });
             let Some(([first, second], (joined, equalities))) = best else { return Ok(None) };
             graph.joins.push(Arc::clone(&joined.plan));
             (graph.inputs[first], graph.equalities) = (joined, equalities);
@@ -74,7 +75,10 @@ impl Splitter<'_> {
             let results = joins.iter().rev().skip(1);
             results.map(|join| self.estimator.estimate_rows(join)).sum::<f64>()
         };
-        let is_cheaper = MIN_GAIN * estimate_cost(&graph.joins) < estimate_cost(&written);
+        let count_indexes =
+            |joins: &[PlanRef]| joins.iter().filter(|it| self.is_indexed(it)).count();
+        let is_cheaper = MIN_GAIN * estimate_cost(&graph.joins) < estimate_cost(&written)
+            || count_indexes(&graph.joins) > count_indexes(&written);
         if !graph.equalities.is_empty() || !(is_cheaper || self.options.forces_join_rewrites) {
             return Ok(None);
         }
@@ -82,6 +86,10 @@ impl Splitter<'_> {
         let root = &graph.inputs[0];
         select_columns(Arc::clone(&root.plan), output_ids.iter().map(|&id| root.find_column(id)))
             .map(Some)
+    }
+
+    fn is_indexed(&self, join: &PlanRef) -> bool {
+        Join::from_plan(join).is_some_and(|join| self.find_indexed_side(&join).is_some())
     }
 }
 

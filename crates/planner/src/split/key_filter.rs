@@ -138,7 +138,7 @@ impl Splitter<'_> {
             return Ok(None);
         }
         let join = Join::from_plan(plan);
-        let build_side = join.as_ref().and_then(|join| self.find_small_side(join));
+        let build_side = join.as_ref().and_then(|join| self.find_lookup_side(join));
         let should_pass = if plan.is::<AggregateExec>() {
             self.options.forces_join_rewrites
                 || self.estimator.estimate_rows(plan) >= MIN_FILTERED_GROUP_COUNT

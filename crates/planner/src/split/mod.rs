@@ -17,6 +17,7 @@ mod distribution;
 mod eager_aggregation;
 mod exchange;
 mod grouping;
+mod indexed_join;
 mod join;
 mod join_order;
 mod key_filter;
@@ -129,6 +130,7 @@ struct Splitter<'a> {
     estimator: Estimator,
     /// The joins whose order is settled.
     ordered_joins: Vec<PlanRef>,
+    indexed_sides: indexed_join::IndexedSides,
     materialized_ctes: HashMap<u64, MaterializedCte>,
     rank_limits: Vec<RankLimit>,
     assumptions: Assumptions,
@@ -145,6 +147,7 @@ impl<'a> Splitter<'a> {
             bucket_count: choose_bucket_count(estimate_scanned_bytes(plan), options.thread_count),
             estimator: Estimator::default(),
             ordered_joins: Vec::new(),
+            indexed_sides: Default::default(),
             materialized_ctes: HashMap::new(),
             rank_limits: Vec::new(),
             assumptions,

@@ -24,6 +24,7 @@ pub(crate) use self::index::SharedIndex;
 pub use self::index::{IndexLookup, ScopedResult};
 pub use self::scope::{ResultScope, ScanScope};
 use self::tree::find_results;
+pub(crate) use self::units::hash_split;
 use self::units::{Unit, UnitBuilder};
 use crate::{ScanContext, Split, TableScanExec};
 

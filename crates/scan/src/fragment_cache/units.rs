@@ -172,7 +172,7 @@ pub(super) fn find_footer(
 }
 
 /// Returns a hash of all that decides which rows `scan` reads from `split`.
-pub(super) fn hash_split(scan: &SharedScan, split: &Split) -> u128 {
+pub(crate) fn hash_split(scan: &SharedScan, split: &Split) -> u128 {
     let SharedScan { spec, group_keys, .. } = scan;
     let deletes =
         Vec::from_iter(split.deletes.iter().map(|it| group_keys.identify_deletes(spec, it)));

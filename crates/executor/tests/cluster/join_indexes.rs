@@ -1,0 +1,139 @@
+//! Joins through join indexes give the rows of the unsplit plan, and are chosen where they pay.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringViewArray};
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use shoal_planner::{JoinIndexes, SplitOptions, plan_stages};
+
+use crate::harness::Cluster;
+use crate::tables::Tables;
+
+/// A file of `parents` has two segments.
+const PARENT_COUNT: i64 = 70_000;
+const HOT_KEY: i64 = 7;
+
+fn generate_rows(keys: Vec<Option<i64>>, random: &mut StdRng) -> RecordBatch {
+    let values: Int64Array =
+        keys.iter().map(|_| Some(random.random_range(0..1000)).filter(|it| it % 17 != 0)).collect();
+    let format_kind = |value: i64| format!("kind {}", value % 5);
+    let kinds: StringViewArray = values.iter().map(|value| value.map(format_kind)).collect();
+    let names = (0..keys.len()).map(|row| format!("a distinct name, number {row}"));
+    let weights: Float64Array = values.unary(|value| value as f64 / 4.0);
+    let columns: [(_, ArrayRef); 5] = [
+        ("name", Arc::new(StringViewArray::from_iter_values(names))),
+        ("id", Arc::new(Int64Array::from(keys))),
+        ("v", Arc::new(values)),
+        ("kind", Arc::new(kinds)),
+        ("weight", Arc::new(weights)),
+    ];
+    RecordBatch::try_from_iter_with_nullable(columns.map(|(name, rows)| (name, rows, true)))
+        .unwrap()
+}
+
+/// `twins` has most keys of `parents` once, and a few again in its last file, as upserts leave them.
+/// `children` repeats keys, and has a hot one. `shuffled` has half of the keys in random order.
+fn create_tables() -> Tables {
+    let (mut tables, random) = (Tables::new(), &mut StdRng::seed_from_u64(1));
+    let parents = Vec::from_iter((0..PARENT_COUNT).map(|id| Some(id).filter(|id| id % 101 != 0)));
+    let twins = (0..PARENT_COUNT).filter(|id| id % 11 != 0).chain((0..PARENT_COUNT).step_by(300));
+    let children = (0..PARENT_COUNT + 30_000).map(|row| match random.random_range(0..20) {
+        0 => None,
+        1..=3 => Some(HOT_KEY),
+        _ => Some(row / 2 + random.random_range(0..3000)),
+    });
+    let children = children.collect();
+    let mut shuffled = Vec::from_iter((0..PARENT_COUNT).step_by(2).map(Some));
+    shuffled.shuffle(random);
+    for (name, keys, file_count) in [
+        ("parents", parents, 2),
+        ("twins", twins.map(Some).collect(), 5),
+        ("children", children, 3),
+        ("shuffled", shuffled, 4),
+        ("small", (0..900).map(|id| Some(id / 2)).collect(), 1),
+    ] {
+        tables.add_table(name, &generate_rows(keys, random), file_count);
+    }
+    tables
+}
+
+/// Checks `sql`, and returns its indexed joins and the attempts that DataFusion had to reduce.
+async fn check_query(cluster: &mut Cluster, tables: &Tables, sql: &str) -> (usize, u64) {
+    let options = SplitOptions { join_indexes: JoinIndexes::Forced, ..SplitOptions::default() };
+    let series = "shoal_scan_reductions_total{path=\"general\"}";
+    let earlier_count = cluster.get_counter(series);
+    cluster.check_strategies(tables, sql, false, std::slice::from_ref(&options)).await;
+    let stages = plan_stages(tables.plan_query(sql).await.plan, &options).unwrap().to_string();
+    (stages.matches("by join index").count(), cluster.get_counter(series) - earlier_count)
+}
+
+#[tokio::test]
+async fn indexed_joins_of_every_kind_are_fused() {
+    let (mut cluster, tables) = (Cluster::start(), create_tables());
+    // The filters keep most, a third, and very few of the probe rows.
+    let filters = ["p.v <> 3", "p.v < 300", "p.v < 5"];
+    for (table, filter) in ["twins", "children", "shuffled"]
+        .into_iter()
+        .flat_map(|it| filters.map(|filter| (it, filter)))
+    {
+        let matches = format!("select from {table} b where b.id = p.id and b.v < 700");
+        for sql in [
+            format!(
+                "select p.kind, b.kind, count(*), sum(p.v - b.v), sum(b.weight), max(length(b.name)) \
+                 from parents p join {table} b on b.id = p.id where {filter} and b.v > 100 group by 1, 2"
+            ),
+            format!(
+                "select coalesce(b.kind, 'none'), b.flag, count(*), count(b.id), sum(b.v) from parents p \
+                 left join (select *, coalesce(v, 0) < 9 flag from {table}) b \
+                 on b.id = p.id and b.v < p.v + 500 where {filter} group by 1, 2"
+            ),
+            format!(
+                "select p.kind, sum(p.id) from parents p where {filter} and exists ({matches}) group by 1"
+            ),
+            format!(
+                "select sum(p.id) from parents p where {filter} and not exists ({matches} and b.kind = p.kind)"
+            ),
+        ] {
+            assert_eq!(check_query(&mut cluster, &tables, &sql).await, (1, 0), "{sql}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn indexed_join_follows_other_joins_and_returns_rows() {
+    let (mut cluster, tables) = (Cluster::start(), create_tables());
+    for (sql, expected_index_count) in [
+        (
+            "select t.kind, count(*), sum(c.v + p.v + t.v) from children c join parents p on p.id = c.id \
+             left join twins t on t.id = p.id and t.v > 50 where c.v < 800 group by 1",
+            2,
+        ),
+        (
+            "select s.kind, count(*), sum(c.v) from parents p left join small s on s.id + 1 = p.v + 1 \
+             left join children c on c.id = p.id where p.v < 600 and p.id > 100 group by 1",
+            1,
+        ),
+        (
+            "select p.name, t.name, t.id from parents p left join twins t on t.id = p.id where p.v < 40",
+            1,
+        ),
+    ] {
+        assert_eq!(
+            check_query(&mut cluster, &tables, sql).await,
+            (expected_index_count, 0),
+            "{sql}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn key_that_is_hot_on_both_sides_falls_back() {
+    let (mut cluster, tables) = (Cluster::start(), create_tables());
+    let join = "from children a join children b on a.id = b.id where a.v < 9 and b.v < 9";
+    let (index_count, general_count) =
+        check_query(&mut cluster, &tables, &format!("select sum(a.v * b.v) {join}")).await;
+    assert!(index_count == 1 && general_count > 0);
+    assert_eq!(check_query(&mut cluster, &tables, &format!("select a.v, b.v {join}")).await.0, 1);
+}

@@ -1,0 +1,199 @@
+//! Gathers the columns of a build split, and its deletes, in the order of a join index.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use arrow::array::{Array, AsArray, NullArray};
+use datafusion::common::Result;
+use datafusion::execution::memory_pool::MemoryReservation;
+use futures::TryStreamExt;
+use itertools::Itertools;
+use shoal_scan::{ScanContext, Split};
+use shoal_vector::{Code, CodedVector, Values, Vector, with_codes};
+
+use super::matching::JoinIndex;
+use super::{IndexedJoin, compute_cache_key, read_stored_segments};
+use crate::check_preemption;
+
+/// A part keeps the dictionary of its whole split if it has this many rows for each entry.
+const MIN_ROWS_PER_ENTRY: usize = 64;
+
+/// A join index with all that one query reads through it. Each list has an entry for each part.
+pub(super) struct JoinedSplit {
+    /// Determines `index`.
+    pub(super) cache_key: u128,
+    pub(super) index: Arc<JoinIndex>,
+    /// For each column of the build scan, unless the query does not read it.
+    columns: Vec<Option<Arc<Vec<Vector>>>>,
+    /// The ascending indices of the build rows that are deleted.
+    deleted_rows: Option<Arc<Vec<Vec<u32>>>>,
+}
+
+impl JoinedSplit {
+    pub(super) async fn load(
+        join: &IndexedJoin,
+        context: &Arc<ScanContext>,
+        split: &Split,
+        (cache_key, index): (u128, Arc<JoinIndex>),
+        reservation: &MemoryReservation,
+    ) -> Result<Self> {
+        let mut columns = vec![None; join.pipeline.fields.len()];
+        let compute_key =
+            |column| compute_cache_key(("column", cache_key, join.scan.hash_column(column)));
+        for &column in &join.column_indices {
+            columns[column] = context.get_join_tables(compute_key(column));
+        }
+        let missing =
+            join.column_indices.iter().copied().filter(|&it| columns[it].is_none()).collect_vec();
+        if !missing.is_empty() {
+            let gathered =
+                Box::pin(gather_columns(join, context, split, &index, &missing, reservation));
+            for (column, vectors) in missing.iter().copied().zip(gathered.await?) {
+                let memory_bytes = vectors.iter().map(Vector::get_memory_bytes).sum();
+                let vectors = Arc::new(vectors);
+                context.insert_join_tables(compute_key(column), vectors.clone(), memory_bytes);
+                columns[column] = Some(vectors);
+            }
+        }
+        let mut joined = Self { cache_key, index, columns, deleted_rows: None };
+        if !split.deletes.is_empty() {
+            joined.deleted_rows = Some(joined.load_deleted_rows(join, context, split).await?);
+        }
+        Ok(joined)
+    }
+
+    /// Returns the columns of the build scan for one part. Those that are not read have no type.
+    pub(super) fn list_columns(&self, part_index: usize) -> Vec<Vector> {
+        let row_count = self.index.parts[part_index].build_rows.get_count();
+        let get_vector = |column: &Option<Arc<Vec<Vector>>>| match column {
+            Some(vectors) => vectors[part_index].clone(),
+            None => Vector::Plain(Arc::new(NullArray::new(row_count))),
+        };
+        self.columns.iter().map(get_vector).collect()
+    }
+
+    pub(super) fn get_deleted_rows(&self, part_index: usize) -> &[u32] {
+        self.deleted_rows.as_ref().map_or(&[], |rows| &rows[part_index])
+    }
+
+    async fn load_deleted_rows(
+        &self,
+        join: &IndexedJoin,
+        context: &Arc<ScanContext>,
+        split: &Split,
+    ) -> Result<Arc<Vec<Vec<u32>>>> {
+        let deletes_key = join.scan.hash_live_rows(context, split);
+        let cache_key = compute_cache_key(("deleted rows", self.cache_key, deletes_key));
+        if let Some(rows) = context.get_join_tables(cache_key) {
+            return Ok(rows);
+        }
+        let positions = Box::pin(load_deleted_positions(join, context, split, deletes_key)).await?;
+        let (first, last) = self.index.build_positions.clone().into_inner();
+        let positions = &positions[positions.partition_point(|&it| it < first)..];
+        let positions = &positions[..positions.partition_point(|&it| it <= last)];
+        let mut rows = vec![Vec::new(); self.index.parts.len()];
+        if !positions.is_empty() {
+            let mut is_deleted = vec![false; (last - first + 1) as usize];
+            positions.iter().for_each(|position| is_deleted[(position - first) as usize] = true);
+            for (rows, part) in rows.iter_mut().zip(&self.index.parts) {
+                with_codes!(&part.build_rows, |build_rows| {
+                    let indices =
+                        build_rows.iter().positions(|row| is_deleted[row.widen() as usize]);
+                    rows.extend(indices.map(|index| index as u32));
+                });
+            }
+        }
+        let memory_bytes = rows.iter().map(|it| size_of_val(it) + size_of_val(&**it)).sum();
+        let rows = Arc::new(rows);
+        context.insert_join_tables(cache_key, rows.clone(), memory_bytes);
+        Ok(rows)
+    }
+}
+
+/// Returns the ascending positions of the deleted rows of `split`, which `deletes_key` determines.
+async fn load_deleted_positions(
+    join: &IndexedJoin,
+    context: &Arc<ScanContext>,
+    split: &Split,
+    deletes_key: u128,
+) -> Result<Arc<Vec<u64>>> {
+    let cache_key = compute_cache_key(("deleted positions", deletes_key));
+    if let Some(positions) = context.get_join_tables(cache_key) {
+        return Ok(positions);
+    }
+    let mut segments = pin!(read_stored_segments(&join.scan.scan_live_rows(split), context));
+    let mut positions = Vec::new();
+    while let Some((origin, segment)) = segments.try_next().await? {
+        check_preemption()?;
+        if !segment.selection.is_full() {
+            let mask = segment.selection.get_mask();
+            let indices = mask.iter().positions(|is_live| !is_live);
+            positions.extend(indices.map(|index| origin.first_position + index as u64));
+        }
+    }
+    let positions = Arc::new(positions);
+    context.insert_join_tables(cache_key, positions.clone(), size_of_val(&**positions));
+    Ok(positions)
+}
+
+/// Returns the parts of each of the build scan's `column_indices`.
+async fn gather_columns(
+    join: &IndexedJoin,
+    context: &Arc<ScanContext>,
+    split: &Split,
+    index: &JoinIndex,
+    column_indices: &[usize],
+    reservation: &MemoryReservation,
+) -> Result<Vec<Vec<Vector>>> {
+    let (scan, reservation) =
+        (join.scan.scan_stored_rows(column_indices, [split], None)?, reservation.new_empty());
+    let (first, last) = index.build_positions.clone().into_inner();
+    let (mut sources, mut offset) = (vec![Vec::new(); column_indices.len()], 0);
+    let mut segments = pin!(read_stored_segments(&scan, context));
+    // Reading on past `last` leaves the columns in the cache, for the indexes of other probe splits.
+    while let Some((origin, segment)) = segments.try_next().await? {
+        check_preemption()?;
+        let start = origin.first_position;
+        if start > last || start + segment.selection.get_row_count() as u64 <= first {
+            continue;
+        }
+        offset = offset.max(first.saturating_sub(start));
+        for (column, vectors) in sources.iter_mut().enumerate() {
+            let vector = segment.get_column(column)?;
+            // The concatenation and the parts are two further copies.
+            reservation.try_grow(3 * vector.measure_unshared_bytes(vectors.last()))?;
+            vectors.push(vector);
+        }
+    }
+    let gather_column = |vectors: Vec<Vector>| {
+        let source = Vector::concat(&vectors)?;
+        let parts = index.parts.iter().map(|part| {
+            check_preemption()?;
+            let rows = with_codes!(&part.build_rows, |rows| {
+                shoal_vector::loops::map_values(rows, |row| row.widen() + offset)
+            });
+            compact_vector(source.take_rows(&rows.into())?)
+        });
+        parts.collect()
+    };
+    sources.into_iter().map(gather_column).collect()
+}
+
+/// Returns `vector` in its narrowest form, and without the strings of other rows.
+fn compact_vector(vector: Vector) -> Result<Vector> {
+    match &vector {
+        Vector::Coded(CodedVector { values: Values::Floats(_), .. }) => return Ok(vector),
+        Vector::Coded(CodedVector { values: Values::Strings(strings), codes, .. })
+            if strings.len() * MIN_ROWS_PER_ENTRY <= codes.get_count() =>
+        {
+            return Ok(vector);
+        }
+        _ => {}
+    }
+    Ok(match Vector::from_array(&vector.to_array()?) {
+        Vector::Plain(ref array) if let Some(strings) = array.as_string_view_opt() => {
+            Vector::Plain(Arc::new(strings.gc()))
+        }
+        vector => vector,
+    })
+}

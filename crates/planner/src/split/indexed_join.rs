@@ -1,0 +1,331 @@
+//! Chooses the joins that run in the tasks of one table's scan, through the join indexes of
+//! `shoal_fusion`. Every node reads the keys of the build files that overlap its probe files, once.
+
+use std::cell::RefCell;
+use std::sync::{Arc, LazyLock};
+
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{JoinSide, JoinType, Result};
+use datafusion::physical_expr::PhysicalExprRef;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::joins::HashJoinExec;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use shoal_scan::{RowExpression, TableScanExec, get_field_id};
+
+use super::columns::{create_column, list_output_expressions};
+use super::distribution::{Distribution, get_column_index};
+use super::join::{Join, SIDES};
+use super::{Splitter, Subplan};
+use crate::analysis::has_limit;
+use crate::nesting::run_with_stack;
+use crate::{JoinIndexes, PlanRef};
+
+/// A smaller table is a dimension: its hash table is cached, and serves every probe file.
+const MIN_BUILD_ROW_COUNT: f64 = 500_000.0;
+/// The most rows of one side for each row of the other.
+const MAX_SIZE_RATIO: f64 = 16.0;
+/// Every node receives the build splits in the fragment.
+const MAX_BUILD_SPLIT_COUNT: usize = 2048;
+/// With so few build splits, an index has large parts however the keys are ordered.
+const MAX_UNCLUSTERED_SPLIT_COUNT: usize = 4;
+/// Random keys give all files nearly the same bounds. Clustered ones differ by this share of a range.
+const MIN_BOUND_SPREAD: f64 = 0.01;
+/// The build keys that overlap about this many probe rows are read together.
+const PROBE_CHUNK_ROW_COUNT: f64 = 1e6;
+/// Looking up this many keys for each row of the two tables costs a fraction of a shuffle.
+const MAX_LOOKUPS_PER_ROW: f64 = 24.0;
+/// The splits of a scan whose overlap is measured.
+const SAMPLED_SPLIT_COUNT: usize = 32;
+/// An index covers all rows, so if a filter keeps a smaller share, one query does not pay for it.
+const MIN_UNSELECTIVE_SHARE: f64 = 0.2;
+/// A selective join gets an index after it has been planned this often without one.
+const MIN_RECURRENCE_COUNT: u32 = 8;
+const MAX_HISTORY_LENGTH: usize = 4096;
+/// Row counts or shares that differ by less than this factor count as equal.
+const MIN_SIGNIFICANT_RATIO: f64 = 2.0;
+
+/// How often this process has planned each selective join without an index, by its tables and keys.
+static RECURRENCES: LazyLock<Mutex<FxHashMap<String, u32>>> = LazyLock::new(Mutex::default);
+
+/// The results of [`Splitter::find_indexed_side`]. Holding a join keeps its address from being reused.
+pub(super) type IndexedSides = RefCell<FxHashMap<*const (), (PlanRef, Option<JoinSide>)>>;
+
+/// A join that can use an index.
+struct IndexChoice {
+    build_side: JoinSide,
+    /// The index of the indexed key among those of the join.
+    key_index: usize,
+    verdict: Verdict,
+}
+
+#[derive(PartialEq)]
+enum Verdict {
+    Preferred,
+    /// The build side may keep so few rows that a broadcast costs less.
+    UnlessBroadcast,
+    /// It is not worth an index until the join of this name has recurred.
+    Premature(String),
+}
+
+/// A join key that is a column of a scan.
+struct ScanKey<'a> {
+    scan: &'a TableScanExec,
+    /// The scan with the filters and projections directly above it.
+    filtered: &'a PlanRef,
+    column_index: usize,
+}
+
+impl Splitter<'_> {
+    /// Returns the build side of `join` if it is certain to be indexed.
+    pub(super) fn find_indexed_side(&self, join: &Join) -> Option<JoinSide> {
+        let address = Arc::as_ptr(join.plan).cast();
+        if let Some(&(_, side)) = self.indexed_sides.borrow().get(&address) {
+            return side;
+        }
+        let choice = self.choose_index(join).filter(|it| it.verdict == Verdict::Preferred);
+        let side = choice.map(|choice| choice.build_side);
+        self.indexed_sides.borrow_mut().insert(address, (Arc::clone(join.plan), side));
+        side
+    }
+
+    /// Returns the build side of `join` if it is expected to run in the tasks of the other.
+    pub(super) fn find_lookup_side(&self, join: &Join) -> Option<JoinSide> {
+        self.find_indexed_side(join).or_else(|| self.find_small_side(join))
+    }
+
+    /// Splits `join` if an index is its best strategy, or if it `is_large`: too large to broadcast.
+    pub(super) fn split_indexed_join(
+        &mut self,
+        join: &Join,
+        is_large: bool,
+    ) -> Result<Option<Subplan>> {
+        let Some(IndexChoice { build_side, key_index, verdict }) = self.choose_index(join) else {
+            return Ok(None);
+        };
+        match verdict {
+            Verdict::Preferred => {}
+            Verdict::UnlessBroadcast if is_large => {}
+            Verdict::Premature(name) if !is_large => {
+                let mut recurrences = RECURRENCES.lock();
+                if recurrences.len() >= MAX_HISTORY_LENGTH {
+                    recurrences.clear();
+                }
+                *recurrences.entry(name).or_default() += 1;
+                return Ok(None);
+            }
+            _ => return Ok(None),
+        }
+        let probe_side = build_side.negate();
+        let probe = self.split_input(join.get_input(probe_side))?;
+        // A measurement may have shuffled a join within the probe side.
+        let key = &join.get_keys(probe_side)[key_index];
+        if !matches!(probe.distribution, Distribution::Scan(_))
+            || trace_key(&probe.plan, key, &|_| Some(JoinSide::Left)).is_none()
+        {
+            return Ok(None);
+        }
+        let mark_scan = |operator: PlanRef| {
+            Ok(match operator.downcast_ref::<TableScanExec>() {
+                Some(scan) => Transformed::yes(Arc::new(scan.clone().into_indexed()) as PlanRef),
+                None => Transformed::no(operator),
+            })
+        };
+        let build = Arc::clone(join.get_input(build_side)).transform_up(mark_scan).data()?;
+        let original: &HashJoinExec = join.plan.downcast_ref().expect("the join has keys");
+        let mut keys = original.on().to_vec();
+        keys.swap(0, key_index);
+        let reordered = original.builder().with_on(keys).build_exec()?;
+        let reordered = Join::from_plan(&reordered).expect("a hash join is a join");
+        Ok(Some(Subplan {
+            plan: reordered.replace_inputs(build_side, build, probe.plan)?,
+            distribution: probe.distribution,
+        }))
+    }
+
+    fn choose_index(&self, join: &Join) -> Option<IndexChoice> {
+        let is_supported = self.options.join_indexes != JoinIndexes::Off
+            && is_lookup(join)
+            && join.can_shuffle()
+            && !join.matches_nulls();
+        let sides = SIDES.into_iter().filter(|&side| is_supported && join.can_broadcast(side));
+        let candidates = sides.filter_map(|side| {
+            let keys = std::iter::zip(join.get_keys(side), join.get_keys(side.negate()));
+            keys.enumerate().find_map(|(key_index, (build_key, probe_key))| {
+                let build = trace_key(join.get_input(side), &build_key, &|_| None)?;
+                if build.scan.get_splits().is_empty() || !self.is_large_build(&build) {
+                    return None;
+                }
+                let find_build = |it: &Join| self.find_lookup_side(it);
+                let probe = trace_key(join.get_input(side.negate()), &probe_key, &find_build)?;
+                let verdict = self.judge_index(&probe, &build)?;
+                Some((IndexChoice { build_side: side, key_index, verdict }, probe))
+            })
+        });
+        // The side that repeats its keys is the probe, and otherwise the more selective one. Between
+        // equal sides the choice is fixed, so that all queries share the indexes.
+        let best = candidates.reduce(|first, second| {
+            let [left, right] = [&first.1, &second.1];
+            let compare = |left: f64, right: f64| {
+                (left > MIN_SIGNIFICANT_RATIO * right).cmp(&(right > MIN_SIGNIFICANT_RATIO * left))
+            };
+            let order = compare(left.count_rows(), right.count_rows())
+                .then(compare(self.estimate_share(right), self.estimate_share(left)))
+                .then_with(|| left.format_name().cmp(&right.format_name()));
+            if order.is_gt() { first } else { second }
+        });
+        best.map(|(choice, _)| choice)
+    }
+
+    fn is_large_build(&self, build: &ScanKey) -> bool {
+        self.options.join_indexes == JoinIndexes::Forced
+            || build.count_rows() >= MIN_BUILD_ROW_COUNT
+                && build.scan.get_splits().len() <= MAX_BUILD_SPLIT_COUNT
+    }
+
+    fn judge_index(&self, probe: &ScanKey, build: &ScanKey) -> Option<Verdict> {
+        if self.options.join_indexes == JoinIndexes::Forced {
+            return Some(Verdict::Preferred);
+        }
+        let [probe_count, build_count] = [probe, build].map(ScanKey::count_rows);
+        let may_be_unique = |key: &ScanKey| {
+            let scan: PlanRef = Arc::new(key.scan.clone());
+            let keys = [create_column(&scan.schema(), key.column_index)];
+            MIN_SIGNIFICANT_RATIO * self.estimator.bound_group_count(&scan, &keys)
+                >= key.count_rows()
+        };
+        let is_affordable = probe_count.max(build_count)
+            <= MAX_SIZE_RATIO * probe_count.min(build_count)
+            && (may_be_unique(build) || may_be_unique(probe))
+            && (build.scan.get_splits().len() <= MAX_UNCLUSTERED_SPLIT_COUNT
+                || build.is_clustered()
+                    && (probe.scan.get_splits().len() <= MAX_UNCLUSTERED_SPLIT_COUNT
+                        || probe.is_clustered()))
+            && (probe_count / PROBE_CHUNK_ROW_COUNT).max(1.0) * probe.estimate_overlap(build)
+                <= MAX_LOOKUPS_PER_ROW * (probe_count + build_count);
+        if !is_affordable {
+            return None;
+        }
+        let [probe_share, build_share] = [probe, build].map(|it| self.estimate_share(it));
+        if probe_share < MIN_UNSELECTIVE_SHARE {
+            // The index would be far larger than the probe table, of which little is read.
+            if build_count > MIN_SIGNIFICANT_RATIO * probe_count {
+                return None;
+            }
+            let name = format!("{} = {}", probe.format_name(), build.format_name());
+            if RECURRENCES.lock().get(&name).is_none_or(|&count| count < MIN_RECURRENCE_COUNT) {
+                return Some(Verdict::Premature(name));
+            }
+        }
+        let is_selective =
+            build_share < MIN_UNSELECTIVE_SHARE.min(probe_share / MIN_SIGNIFICANT_RATIO);
+        Some(if is_selective { Verdict::UnlessBroadcast } else { Verdict::Preferred })
+    }
+
+    /// Returns the share of the rows of a scan that pass its filters.
+    fn estimate_share(&self, key: &ScanKey) -> f64 {
+        self.estimator.estimate_rows(key.filtered) / key.count_rows().max(1.0)
+    }
+}
+
+/// Returns whether a fused pipeline can run `join`, given that one side drives it.
+fn is_lookup(join: &Join) -> bool {
+    !matches!(join.join_type, JoinType::Full | JoinType::LeftMark | JoinType::RightMark)
+        && is_fusible(join.plan)
+}
+
+fn is_fusible(operator: &PlanRef) -> bool {
+    let outcome = operator.apply_expressions(&mut |expression| {
+        RowExpression::check_support(expression).map(|()| TreeNodeRecursion::Continue)
+    });
+    outcome.is_ok() && !has_limit(operator)
+}
+
+/// Follows `key` to an integer column of a scan, through filters, projections, and the probe side
+/// of the joins whose build side `find_build` returns.
+fn trace_key<'a>(
+    plan: &'a PlanRef,
+    key: &PhysicalExprRef,
+    find_build: &dyn Fn(&Join) -> Option<JoinSide>,
+) -> Option<ScanKey<'a>> {
+    let column_index = get_column_index(key)?;
+    if let Some(scan) = plan.downcast_ref::<TableScanExec>() {
+        let data_type = scan.schema().field(column_index).data_type().clone();
+        let is_integer = matches!(data_type, DataType::Int16 | DataType::Int32 | DataType::Int64);
+        return is_integer.then_some(ScanKey { scan, filtered: plan, column_index });
+    }
+    let trace_input = |input, key| run_with_stack(|| trace_key(input, key, find_build));
+    let Some(join) = Join::from_plan(plan) else {
+        let outputs = list_output_expressions(plan).filter(|_| is_fusible(plan))?;
+        let (input, key) =
+            (plan.children()[0], trace_input(plan.children()[0], &outputs[column_index])?);
+        let filtered = if Arc::ptr_eq(input, key.filtered) { plan } else { key.filtered };
+        return Some(ScanKey { filtered, ..key });
+    };
+    let build_side =
+        find_build(&join).filter(|&side| is_lookup(&join) && join.can_broadcast(side))?;
+    let (side, mut keys) = join.trace_columns(&[column_index])?;
+    if side == build_side {
+        keys = join.find_equal_keys(side, &keys)?;
+    }
+    trace_input(join.get_input(build_side.negate()), &keys[0])
+}
+
+impl ScanKey<'_> {
+    fn count_rows(&self) -> f64 {
+        self.scan.get_splits().iter().map(|split| split.row_count as f64).sum()
+    }
+
+    fn format_name(&self) -> String {
+        let spec = self.scan.get_spec();
+        format!("{}.{}", spec.table_name, spec.schema.field(self.column_index).name())
+    }
+
+    /// Returns the least key, the greatest key and the row count of each split. Bounds that the
+    /// table's metadata lacks are infinite.
+    fn list_bounds(&self) -> impl Iterator<Item = [f64; 3]> {
+        let field_id = get_field_id(self.scan.get_spec().schema.field(self.column_index));
+        self.scan.get_splits().iter().map(move |split| {
+            let bounds = split.column_bounds.iter().find(|bounds| Some(bounds.0) == field_id);
+            let (min, max) =
+                bounds.map_or((f64::NEG_INFINITY, f64::INFINITY), |it| (it.1 as f64, it.2 as f64));
+            [min, max, split.row_count as f64]
+        })
+    }
+
+    /// Returns whether the files have different ranges of keys, as when IDs grow with time. Quantiles
+    /// by rows ignore small files with late rows or outliers.
+    fn is_clustered(&self) -> bool {
+        let row_count = self.count_rows();
+        let find_quantiles = |get_value: fn(&[f64; 3]) -> f64| {
+            let values = self.list_bounds().map(|it| (get_value(&it), it[2]));
+            let values = values.sorted_by(|left, right| left.0.total_cmp(&right.0)).collect_vec();
+            [0.1, 0.5, 0.9].map(|share| {
+                let mut remaining_count = share * row_count;
+                let quantile = values.iter().find(|(_, count)| {
+                    remaining_count -= count;
+                    remaining_count <= 0.0
+                });
+                quantile.map_or(f64::NAN, |(value, _)| *value)
+            })
+        };
+        let [_, range, _] = find_quantiles(|[min, max, _]| max - min);
+        let [minimums, maximums] = [find_quantiles(|it| it[0]), find_quantiles(|it| it[1])];
+        (minimums[2] - minimums[0]).max(maximums[2] - maximums[0]) > MIN_BOUND_SPREAD * range
+    }
+
+    /// Returns the mean number of rows in the splits of `build` whose keys overlap one of this scan's.
+    fn estimate_overlap(&self, build: &Self) -> f64 {
+        let build = build.list_bounds().collect_vec();
+        let step = self.scan.get_splits().len().div_ceil(SAMPLED_SPLIT_COUNT).max(1);
+        let (mut total, mut row_count) = (0.0, 0.0_f64);
+        for [min, max, count] in self.list_bounds().step_by(step) {
+            let overlapping = build.iter().filter(|it| it[0] <= max && min <= it[1]);
+            total += count * overlapping.map(|it| it[2]).sum::<f64>();
+            row_count += count;
+        }
+        total / row_count.max(1.0)
+    }
+}

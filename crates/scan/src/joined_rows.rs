@@ -1,0 +1,109 @@
+//! What a join index needs from scans: rows by their position in a file, and the identity of those rows.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use arrow::datatypes::Schema;
+use datafusion::common::{Result, Statistics};
+use shoal_vector::{Codes, Selection, Vector};
+
+use crate::cache::{FileKey, RowGroupKey, compute_hash};
+use crate::fragment_cache::hash_split;
+use crate::{ColumnRange, ScanContext, ScanSpec, Segment, Split, TableScanExec};
+
+/// The stored segment that consecutive rows of a [`Segment`] come from.
+pub struct RowOrigin {
+    /// The index among the splits of the scan.
+    pub split_index: usize,
+    /// The position in its file of the stored segment's first row.
+    pub first_position: u64,
+    /// The ascending indices of the rows in the stored segment, or `None` for all of them.
+    pub indices: Option<Codes>,
+}
+
+impl Segment {
+    /// Creates a segment that no scan has read. Expressions over it are cached under `cache_key`,
+    /// which must determine the values that each column of the table has in it.
+    pub fn from_columns(
+        columns: Vec<Vector>,
+        selection: Selection,
+        cache_key: Option<u128>,
+    ) -> Self {
+        let row_group = cache_key.map(|key| RowGroupKey { file: FileKey(key), row_group_index: 0 });
+        Self { row_group, index: 0, split_index: 0, first_position: 0, columns, selection }
+    }
+
+    /// Returns the origins of all rows, in their order.
+    pub fn list_origins(&self) -> Vec<RowOrigin> {
+        let Self { split_index, first_position, .. } = *self;
+        vec![RowOrigin { split_index, first_position, indices: None }]
+    }
+
+    /// Returns all rows of a column, selected or not.
+    pub fn get_column(&self, index: usize) -> Result<Vector> {
+        Ok(self.columns[index].clone())
+    }
+}
+
+impl TableScanExec {
+    /// Marks this scan as the build side of a join that reads it through a join index. A node then
+    /// needs only the splits that match its own probe rows, so it prefetches none.
+    pub fn into_indexed(mut self) -> Self {
+        self.is_indexed = true;
+        self
+    }
+
+    /// Returns whether this is a result of [`Self::into_indexed`].
+    pub fn is_indexed(&self) -> bool {
+        self.is_indexed
+    }
+
+    /// Returns a scan without a predicate, of the stored rows of `splits` whether they are deleted or
+    /// not. It selects those whose first column is in `range`.
+    pub fn scan_stored_rows<'a>(
+        &self,
+        column_indices: &[usize],
+        splits: impl IntoIterator<Item = &'a Split>,
+        range: Option<RangeInclusive<i128>>,
+    ) -> Result<Self> {
+        let restriction = range
+            .map(|bounds| Arc::new(ColumnRange { column_index: 0, bounds, is_only_use: false }));
+        let copy_split = |split: &Split| Split {
+            deletes: Vec::new(),
+            restriction: restriction.clone(),
+            ..split.clone()
+        };
+        let spec = ScanSpec {
+            schema: Arc::new(self.get_spec().schema.project(column_indices)?),
+            ..ScanSpec::clone(self.get_spec())
+        };
+        Ok(create_scan(spec, splits.into_iter().map(copy_split).collect()))
+    }
+
+    /// Returns a scan without columns, which selects the rows of `split` that are not deleted.
+    pub fn scan_live_rows(&self, split: &Split) -> Self {
+        let spec =
+            ScanSpec { schema: Arc::new(Schema::empty()), ..ScanSpec::clone(self.get_spec()) };
+        create_scan(spec, vec![split.clone()])
+    }
+
+    /// Returns a hash of all that decides the stored rows of `split`.
+    pub fn hash_stored_rows(context: &ScanContext, split: &Split) -> u128 {
+        compute_hash((context.get_file_key(split), &split.range, &split.constants))
+    }
+
+    /// Returns a hash of all that decides which rows of `split` are deleted.
+    pub fn hash_live_rows(&self, context: &ScanContext, split: &Split) -> u128 {
+        compute_hash((context.get_file_key(split), hash_split(self.get_shared_scan(), split)))
+    }
+
+    /// Returns a hash of all that decides which values a column takes from a given split.
+    pub fn hash_column(&self, index: usize) -> u128 {
+        self.get_spec().hash_column(self.get_spec().schema.field(index))
+    }
+}
+
+fn create_scan(spec: ScanSpec, splits: Vec<Split>) -> TableScanExec {
+    let statistics = Statistics::new_unknown(&spec.schema);
+    TableScanExec::new(Arc::new(spec), None, splits, statistics)
+}
