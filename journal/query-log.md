@@ -22,5 +22,9 @@ A rejected statement is sent to both successors, and after 10 ms, or at once wit
 
 **What failed.** A timeout of 10 s sent a collector's rows to a spool when one slow write lost a race and needed a second. It is 20 s.
 
-**Limits.** Rows are lost with their manifests if the store is full, or the log unwritable for 24 h after their expiry. A query that expires without an outcome has none.
+**A full store.** Collection first deleted manifests without a row when the store was full or the log had failed for 24 h, and a starting node never asked the log. Both lost rows.
+Now it deletes the logged manifests and the files of all expired queries, which needs only reads, and then spends the reserved space on the missing rows.
+Holding the rows in memory across the deletion would need no space, but loses them in a crash. A log that never works keeps manifests until its own retention ends.
+
+**Limits.** A query that expires without an outcome has none.
 A node that crashes without peers loses the task figures of up to 30 s; it was 1 s.
