@@ -2,29 +2,27 @@
 
 use std::sync::Arc;
 
-use datafusion::logical_expr::Expr;
-use datafusion::physical_plan::PhysicalExpr;
 use shoal_core::Result;
 use shoal_scan::{ScanSpec, Split, TableScanExec};
 
-use crate::pruning::{BoundsIndex, Predicate};
+use crate::pruning::{BoundsIndex, Predicate, ScanFilters};
 use crate::splits::push_splits;
 use crate::statistics::StatisticsBuilder;
 
-pub(crate) struct ScanPlan<'a> {
+pub(crate) struct ScanPlan {
     pub spec: ScanSpec,
-    /// The filters that may prune.
-    pub filters: &'a [Expr],
+    pub filters: ScanFilters,
     /// The number of rows that a limit still needs.
     missing_row_count: Option<u64>,
     pub splits: Vec<Split>,
     statistics: StatisticsBuilder,
 }
 
-impl<'a> ScanPlan<'a> {
-    pub(crate) fn new(spec: ScanSpec, filters: &'a [Expr], limit: Option<usize>) -> Self {
+impl ScanPlan {
+    pub(crate) fn new(spec: ScanSpec, filters: ScanFilters, limit: Option<usize>) -> Self {
         // A file's row count says nothing about the rows that pass a filter.
-        let missing_row_count = limit.filter(|_| filters.is_empty()).map(|limit| limit as u64);
+        let missing_row_count =
+            limit.filter(|_| filters.conjuncts.is_empty()).map(|limit| limit as u64);
         let statistics = StatisticsBuilder::new(spec.schema.clone());
         Self { spec, filters, missing_row_count, splits: Vec::new(), statistics }
     }
@@ -52,6 +50,14 @@ impl<'a> ScanPlan<'a> {
                 break;
             }
             let (whole_file, offsets) = get_file(container)?;
+            if !self
+                .filters
+                .partition_filters
+                .iter_mut()
+                .all(|it| it.may_match(&whole_file.constants))
+            {
+                continue;
+            }
             // A file that has deletes may have no rows left.
             if let Some(count) =
                 self.missing_row_count.as_mut().filter(|_| whole_file.deletes.is_empty())
@@ -66,7 +72,12 @@ impl<'a> ScanPlan<'a> {
         Ok(())
     }
 
-    pub(crate) fn build(self, row_predicate: Option<Arc<dyn PhysicalExpr>>) -> TableScanExec {
-        TableScanExec::new(Arc::new(self.spec), row_predicate, self.splits, self.statistics.build())
+    pub(crate) fn build(self) -> TableScanExec {
+        TableScanExec::new(
+            Arc::new(self.spec),
+            self.filters.row_predicate,
+            self.splits,
+            self.statistics.build(),
+        )
     }
 }

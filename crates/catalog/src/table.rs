@@ -6,19 +6,18 @@ use std::time::Instant;
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, DataFusionError, Statistics};
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{DataFusionError, Statistics};
 use datafusion::datasource::source_as_provider;
-use datafusion::logical_expr::expr_rewriter::unnormalize_col;
-use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, TableProviderFilterPushDown, TableType};
-use datafusion::physical_plan::{ExecutionPlan, PhysicalExpr};
+use datafusion::physical_plan::ExecutionPlan;
 use shoal_core::TestSwitch;
 use shoal_scan::ScanSpec;
 use shoal_sql::convert_error;
 
 use crate::directory::Directory;
 use crate::iceberg::PinnedSnapshot;
+use crate::pruning::ScanFilters;
 use crate::scan_plan::ScanPlan;
 
 /// One snapshot of a table, or one listing of a directory. Later changes do not affect it.
@@ -98,14 +97,15 @@ impl TableProvider for Table {
         };
         let (filters, limit) =
             if self.is_pruning_enabled { (filters, limit) } else { (&[][..], None) };
-        let row_predicate = create_row_predicate(session, filters, &output_schema)?;
+        let is_directory = matches!(self.contents, Contents::Directory(_));
+        let filters = ScanFilters::new(session, filters, &output_schema, is_directory)?;
         let mut plan = ScanPlan::new(ScanSpec::new(&self.name, output_schema), filters, limit);
         let outcome = match &self.contents {
             Contents::Iceberg(snapshot) => snapshot.plan_scan(&mut plan).await,
             Contents::Directory(directory) => directory.plan_scan(&mut plan),
         };
         outcome.map_err(|error| DataFusionError::External(Box::new(error)))?;
-        let scan = plan.build(row_predicate);
+        let scan = plan.build();
         metrics::counter!("shoal_catalog_scans_total").increment(1);
         metrics::counter!("shoal_catalog_scan_planning_microseconds_total")
             .increment(started_at.elapsed().as_micros() as u64);
@@ -135,25 +135,4 @@ pub fn check_field_uses(plan: &LogicalPlan) -> shoal_core::Result<()> {
         Ok(TreeNodeRecursion::Continue)
     });
     outcome.map(drop).map_err(convert_error)
-}
-
-/// Combines the filters that a scan can evaluate on `output_schema` ahead of the plan's own filter.
-pub(crate) fn create_row_predicate(
-    session: &dyn Session,
-    filters: &[Expr],
-    output_schema: &SchemaRef,
-) -> Result<Option<Arc<dyn PhysicalExpr>>, DataFusionError> {
-    let is_evaluable = |filter: &&Expr| {
-        let is_subquery = |expr: &Expr| {
-            Ok(matches!(expr, Expr::ScalarSubquery(_) | Expr::InSubquery(_) | Expr::Exists(_)))
-        };
-        !filter.is_volatile()
-            && matches!(filter.exists(is_subquery), Ok(false))
-            && filter.column_refs().iter().all(|it| output_schema.index_of(&it.name).is_ok())
-    };
-    let Some(filter) = conjunction(filters.iter().filter(is_evaluable).cloned()) else {
-        return Ok(None);
-    };
-    let filter = unnormalize_col(filter);
-    session.create_physical_expr(filter, &DFSchema::try_from(output_schema.clone())?).map(Some)
 }

@@ -31,6 +31,7 @@ pub mod like;
 pub mod lists;
 pub mod map_aggregates;
 mod mergeable;
+pub mod monotonicity;
 pub mod moving_frame;
 pub mod nested;
 pub mod nth_element;

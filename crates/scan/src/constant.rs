@@ -42,7 +42,7 @@ impl Hash for Constant {
 
 impl Constant {
     /// Returns this value as a scalar of `data_type`, or `None` if it is not a value of that type.
-    pub(crate) fn to_scalar(&self, data_type: &DataType) -> Option<ScalarValue> {
+    pub fn to_scalar(&self, data_type: &DataType) -> Option<ScalarValue> {
         use {DataType as Type, ScalarValue as Scalar};
         Some(match (self.clone(), data_type) {
             (Self::Null, _) => Scalar::try_new_null(data_type).ok()?,

@@ -17,10 +17,11 @@ use datafusion::physical_expr::{PhysicalExprRef, ScalarFunctionExpr};
 use datafusion_proto::physical_plan::DefaultPhysicalExtensionCodec;
 use datafusion_proto::physical_plan::to_proto::serialize_physical_expr;
 use prost::Message;
+use shoal_functions::monotonicity::Disorder;
 use shoal_vector::{Codes, Vector};
 
 use crate::cache::compute_hash;
-use crate::step_function::{evaluate_steps, is_step_function};
+use crate::step_function::{evaluate_steps, find_step_disorder};
 use crate::{ScanContext, ScanSpec, Segment};
 
 /// Evaluating on a column's domain pays if the column has this many times more rows.
@@ -40,7 +41,8 @@ pub struct RowExpression {
     expression: PhysicalExprRef,
     schema: SchemaRef,
     input_indices: Vec<usize>,
-    is_step_function: bool,
+    /// It is `None` unless the expression is a step function.
+    step_disorder: Option<Disorder>,
 }
 
 impl RowExpression {
@@ -63,8 +65,8 @@ impl RowExpression {
         let create_field = |&index: &usize| Field::new("", fields[index].data_type().clone(), true);
         let schema =
             Arc::new(Schema::new(input_indices.iter().map(create_field).collect::<Vec<_>>()));
-        let is_step_function = is_step_function(&renumbered.data, &schema);
-        Ok(Self { expression: renumbered.data, schema, input_indices, is_step_function })
+        let step_disorder = find_step_disorder(&renumbered.data, &schema);
+        Ok(Self { expression: renumbered.data, schema, input_indices, step_disorder })
     }
 
     /// Fails if [`Self::new`] would.
@@ -113,8 +115,7 @@ impl RowExpression {
     }
 
     fn evaluate_step_function(&self, inputs: &[Vector]) -> Option<Vector> {
-        let input = inputs.first().filter(|_| self.is_step_function)?.as_coded()?;
-        evaluate_steps(input, |points| {
+        evaluate_steps(inputs.first()?.as_coded()?, self.step_disorder?, |points| {
             let point_count = points.get_row_count();
             self.evaluate_rows(&[points], point_count).ok()
         })

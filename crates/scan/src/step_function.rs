@@ -1,73 +1,51 @@
-//! Evaluates time buckets such as `floor(extract(epoch from t) / 300) * 300` on few rows.
-//!
-//! Their decimal arithmetic is slow, but they are monotonic: where the results at both ends of an
-//! interval of the input are equal, so are all results within it.
+//! Evaluates time buckets such as `date_trunc('day', t)` and `floor(extract(epoch from t) / 300)` on
+//! few rows. They are monotonic: where the results at both ends of an interval of the input are
+//! equal, so are all results within it.
 
-use arrow::datatypes::Schema;
-use datafusion::logical_expr::Operator::{Minus, Multiply, Plus};
-use datafusion::physical_expr::expressions::{BinaryExpr, CastExpr, Column, Literal};
+use arrow::datatypes::{DataType, Schema};
+use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::{PhysicalExprRef, ScalarFunctionExpr};
+use shoal_functions::monotonicity::{Disorder, find_monotonic_operand};
 use shoal_vector::loops::map_values;
 use shoal_vector::{Code, CodedVector, Values, Vector, with_codes};
 
 /// The input's range is divided into intervals that hold at least this many rows on average.
 const MIN_INTERVAL_ROW_COUNT: usize = 32;
 
-/// Returns whether `expression` rounds a monotonic function of a column, and is monotonic itself.
-pub(crate) fn is_step_function(expression: &PhysicalExprRef, schema: &Schema) -> bool {
-    let (mut node, mut is_rounded) = (expression, false);
-    while let Some(operand) = get_monotonic_operand(node, schema) {
-        is_rounded |= node
-            .downcast_ref()
-            .is_some_and(|call: &ScalarFunctionExpr| call.name() == "pg.numeric_floor");
+/// Returns the exceptions to the order of `expression`, if it rounds a monotonic function of a column
+/// and is monotonic itself.
+pub(crate) fn find_step_disorder(
+    expression: &PhysicalExprRef,
+    schema: &Schema,
+) -> Option<Disorder> {
+    let (mut node, mut is_rounded, mut disorder) = (expression, false, Disorder::None);
+    while let Some((operand, step_disorder)) = find_monotonic_operand(node, schema) {
+        is_rounded |= match node.downcast_ref().map(ScalarFunctionExpr::name) {
+            Some(name) => name.ends_with("floor") || name.starts_with("pg.date_"),
+            None => node.data_type(schema).is_ok_and(|it| it == DataType::Date32),
+        };
+        match step_disorder {
+            Disorder::None => {}
+            // Integers are exact at every scale of a quotient.
+            Disorder::Rounding if is_rounded => {}
+            // The values of other operands are unknown, so their exceptions cannot be ruled out.
+            _ if operand.is::<Column>() => disorder = step_disorder,
+            _ => return None,
+        }
         node = operand;
     }
-    is_rounded && node.is::<Column>()
-}
-
-/// Returns the only operand of `node` that is not a literal, if `node` is monotonic in it.
-fn get_monotonic_operand<'a>(
-    node: &'a PhysicalExprRef,
-    schema: &Schema,
-) -> Option<&'a PhysicalExprRef> {
-    // Decimals fail where integers would wrap, and have no NaN.
-    let is_decimal =
-        |node: &PhysicalExprRef| node.data_type(schema).is_ok_and(|it| it.is_decimal());
-    let is_literal = |node: &PhysicalExprRef| node.is::<Literal>();
-    if !is_decimal(node) {
-        return None;
-    } else if let Some(cast) = node.downcast_ref::<CastExpr>() {
-        return Some(cast.expr()).filter(|operand| is_decimal(operand));
-    } else if let Some(binary) = node.downcast_ref::<BinaryExpr>() {
-        let is_linear =
-            matches!(binary.op(), Plus | Minus | Multiply) && is_literal(binary.right());
-        return is_linear.then(|| binary.left());
-    }
-    let call = node.downcast_ref::<ScalarFunctionExpr>()?;
-    let (operand, constants) = match (call.name(), call.args()) {
-        (
-            "pg.numeric_add"
-            | "pg.numeric_divide"
-            | "pg.numeric_floor"
-            | "pg.numeric_multiply"
-            | "pg.numeric_subtract",
-            [operand, constants @ ..],
-        ) => (operand, constants),
-        ("pg.extract", [operand, constants @ ..])
-            if constants.first()?.downcast_ref::<Literal>()?.value().try_as_str()?? == "EPOCH" =>
-        {
-            (operand, constants)
-        }
-        _ => return None,
-    };
-    constants.iter().all(is_literal).then_some(operand)
+    (is_rounded && node.is::<Column>()).then_some(disorder)
 }
 
 /// Returns the result of `evaluate`, a step function, for `input`. It is `None` if `evaluate` fails.
 pub(crate) fn evaluate_steps(
     input: &CodedVector,
+    disorder: Disorder,
     evaluate: impl Fn(Vector) -> Option<Vector>,
 ) -> Option<Vector> {
+    let Values::Integers { base } = input.values else { return None };
+    let base = i128::from(base);
+    disorder.measure_distance(base + 1, base + i128::from(input.max_code)).filter(|&it| it == 0)?;
     let max_interval_count = (input.codes.get_count() / MIN_INTERVAL_ROW_COUNT) as u64;
     let shift =
         input.max_code.checked_div(max_interval_count)?.checked_next_power_of_two()?.ilog2();

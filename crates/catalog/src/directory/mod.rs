@@ -170,7 +170,8 @@ impl Directory {
     pub(crate) fn plan_scan(&self, plan: &mut ScanPlan) -> Result<()> {
         self.conflicts.iter().try_for_each(|conflict| conflict.check_columns(&plan.spec.schema))?;
         plan.spec.name_mapping = self.name_mapping.clone();
-        let predicate = compile_filters(plan.filters, &self.schema, &self.bucket_dimensions);
+        let predicate =
+            compile_filters(&plan.filters.conjuncts, &self.schema, &self.bucket_dimensions);
         let ids: Vec<_> =
             plan.spec.schema.fields().iter().filter_map(|it| get_field_id(it)).collect();
         plan.add_files(&predicate, &self.bounds, |index| {

@@ -168,14 +168,19 @@ impl IcebergSchema {
         }
     }
 
-    /// Returns the ID and type of each top-level column whose bounds are ordered like its values.
+    /// Returns the ID and type of each column and struct field whose bounds are ordered like its values.
     fn get_ordered_columns(&self) -> impl Iterator<Item = (i32, DataType)> {
-        self.fields.iter().filter_map(|field| match &field.r#type {
-            IcebergType::Primitive(name) if !is_geospatial(name) => {
-                Some((field.id, parse_primitive_type(name)?))
+        let (mut pending, mut columns) = (Vec::from_iter(&self.fields), Vec::new());
+        while let Some(field) = pending.pop() {
+            match &field.r#type {
+                IcebergType::Primitive(name) if !is_geospatial(name) => {
+                    columns.extend(parse_primitive_type(name).map(|it| (field.id, it)));
+                }
+                IcebergType::Struct(fields) => pending.extend(fields),
+                _ => {}
             }
-            _ => None,
-        })
+        }
+        columns.into_iter()
     }
 }
 

@@ -70,7 +70,7 @@ impl PinnedSnapshot {
     }
 
     /// Adds the files that may match the filters of `plan`, in the snapshot's order.
-    pub(crate) async fn plan_scan(&self, plan: &mut ScanPlan<'_>) -> Result<()> {
+    pub(crate) async fn plan_scan(&self, plan: &mut ScanPlan) -> Result<()> {
         for column in plan.spec.schema.fields() {
             check_column(&plan.spec, column, &self.schema)?;
         }
@@ -137,9 +137,13 @@ impl PinnedSnapshot {
             let indexed_type = get_field_id(field).and_then(|id| column_types.get(&id));
             indexed_type.is_some_and(|indexed_type| has_same_keys(indexed_type, field.data_type()))
         };
-        let columns = self.get_schema().fields().iter().filter(|field| is_indexed(field));
+        let columns = plan.filters.schema.fields().iter().filter(|field| is_indexed(field));
         let schema = Schema::new(Vec::from_iter(columns.cloned()));
-        compile_filters(plan.filters, &schema, &self.metadata.get_bucket_dimensions(column_types))
+        compile_filters(
+            &plan.filters.conjuncts,
+            &schema,
+            &self.metadata.get_bucket_dimensions(column_types),
+        )
     }
 
     fn load_manifests(

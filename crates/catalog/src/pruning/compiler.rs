@@ -7,7 +7,7 @@ use datafusion::logical_expr::{Between, BinaryExpr, Expr, Like, Operator};
 use shoal_scan::Constant;
 use shoal_sql::ValueSet;
 
-use super::operand::{Conversion, Operand};
+use super::operand::Operand;
 use super::{Dimension, Key, KeyRange, Predicate, compute_bucket, encode_constant};
 
 /// Subexpressions below this depth do not prune, which bounds the stack.
@@ -173,14 +173,13 @@ fn combine_terms(terms: Vec<Predicate>, is_conjunction: bool) -> Predicate {
 }
 
 fn test_ranges(operand: &Operand, ranges: impl IntoIterator<Item = KeyRange>) -> Predicate {
-    let ranges = ranges.into_iter().map(|range| operand.conversion.invert_range(range));
-    Predicate::from_ranges(Dimension::Value(operand.field_id), ranges.collect())
+    Predicate::from_ranges(Dimension::Value(operand.field_id), Vec::from_iter(ranges))
 }
 
 /// Returns the test for the buckets of `values`, if `dimension` is a hash of `operand`.
 fn test_buckets(operand: &Operand, values: &[Constant], dimension: Dimension) -> Option<Predicate> {
     let Dimension::Bucket { field_id, bucket_count } = dimension else { return None };
-    if field_id != operand.field_id || operand.conversion != Conversion::Identity {
+    if field_id != operand.field_id {
         return None;
     }
     let buckets = values.iter().map(|value| compute_bucket(value, bucket_count));

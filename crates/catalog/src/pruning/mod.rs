@@ -5,9 +5,13 @@
 
 mod bounds;
 mod compiler;
+mod implied_ranges;
 mod key;
 mod operand;
+mod partition_filter;
 mod predicate;
+mod scan_filters;
+mod struct_fields;
 
 pub(crate) use bounds::{Bounds, BoundsIndex, BoundsIndexBuilder, Dimension};
 pub(crate) use compiler::compile_filters;
@@ -15,4 +19,6 @@ pub(crate) use key::{
     Key, KeyRange, MICROS_PER_DAY, compute_bucket, decode_bound, encode_constant, has_same_keys,
     is_byte_type,
 };
+pub(crate) use partition_filter::PartitionFilter;
 pub(crate) use predicate::Predicate;
+pub(crate) use scan_filters::{ScanFilters, create_row_predicate};

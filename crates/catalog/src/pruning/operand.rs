@@ -5,24 +5,13 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Cast, Expr, TryCast};
 use shoal_scan::{Constant, get_field_id};
 
-use super::{Key, KeyRange, MICROS_PER_DAY, is_byte_type};
+use super::{has_same_keys, is_byte_type};
 
-/// A column, possibly under a cast that preserves order.
+/// A column, possibly under a cast that changes no key and no hash bucket.
 pub(super) struct Operand<'a> {
     pub field_id: i32,
     /// The type after the cast.
     pub data_type: &'a DataType,
-    pub conversion: Conversion,
-}
-
-/// The effect of a cast on keys.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Conversion {
-    /// Preserves hash buckets as well as keys.
-    Identity,
-    Multiply(Key),
-    /// Rounds towards negative infinity.
-    Divide(Key),
 }
 
 impl<'a> Operand<'a> {
@@ -36,8 +25,12 @@ impl<'a> Operand<'a> {
         };
         let field = schema.field_with_name(&input.try_as_col()?.name).ok()?;
         let data_type = cast_type.unwrap_or(field.data_type());
-        let conversion = Conversion::from_types(field.data_type(), data_type)?;
-        Some(Self { field_id: get_field_id(field)?, data_type, conversion })
+        let is_identity = match (field.data_type(), data_type) {
+            (DataType::Utf8View, DataType::Utf8) => true,
+            (source @ DataType::Timestamp(..), target) => source == target,
+            (source, target) => has_same_keys(source, target),
+        };
+        is_identity.then_some(Self { field_id: get_field_id(field)?, data_type })
     }
 
     /// Returns the value of `literal` if it has this operand's type.
@@ -53,50 +46,5 @@ impl<'a> Operand<'a> {
         !is_byte_type(self.data_type)
             && !self.data_type.is_floating()
             && !matches!(self.data_type, DataType::Timestamp(TimeUnit::Nanosecond, _))
-    }
-}
-
-impl Conversion {
-    fn from_types(source: &DataType, target: &DataType) -> Option<Self> {
-        use DataType::*;
-        let scale_by =
-            |digits: i8| Some(Self::Multiply(Key::checked_pow(10, digits.try_into().ok()?)?));
-        match (source, target) {
-            _ if source == target => Some(Self::Identity),
-            (Int32, Int64) | (Float32, Float64) | (Utf8View, Utf8) => Some(Self::Identity),
-            (Int32 | Int64, Decimal128(_, scale)) => scale_by(*scale),
-            (Decimal128(_, from), Decimal128(_, to)) => scale_by(to.checked_sub(*from)?),
-            (Timestamp(TimeUnit::Microsecond, _), Date32) => Some(Self::Divide(MICROS_PER_DAY)),
-            (Date32 | Timestamp(TimeUnit::Microsecond, _), Timestamp(unit, zone)) => {
-                // Giving a time zone to a local time shifts it by an offset that varies.
-                let is_instant = matches!(source, Timestamp(_, Some(_)));
-                if !is_instant && !matches!(zone.as_deref(), None | Some("UTC" | "+00:00")) {
-                    return None;
-                }
-                let source_micros = if *source == Date32 { MICROS_PER_DAY } else { 1 };
-                match unit {
-                    TimeUnit::Microsecond | TimeUnit::Nanosecond => {
-                        Some(Self::Multiply(source_micros))
-                    }
-                    TimeUnit::Second | TimeUnit::Millisecond => None,
-                }
-            }
-            _ => None,
-        }
-    }
-
-    /// Returns the column keys that the cast maps into `range`.
-    pub(super) fn invert_range(self, KeyRange { lower, upper }: KeyRange) -> KeyRange {
-        match self {
-            Self::Identity => KeyRange::new(lower, upper),
-            Self::Multiply(factor) => KeyRange::new(
-                lower.div_euclid(factor) + Key::from(lower.rem_euclid(factor) != 0),
-                upper.div_euclid(factor),
-            ),
-            Self::Divide(divisor) => KeyRange::new(
-                lower.saturating_mul(divisor),
-                upper.saturating_mul(divisor).saturating_add(divisor - 1),
-            ),
-        }
     }
 }

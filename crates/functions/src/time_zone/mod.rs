@@ -75,6 +75,19 @@ impl TimeZone {
         };
         offset.local_minus_utc()
     }
+
+    /// Returns the total size in microseconds of the transitions between two instants, if it is known.
+    pub(crate) fn sum_offset_changes(&self, start_micros: i64, end_micros: i64) -> Option<i64> {
+        match self {
+            Self::Fixed(_) => Some(0),
+            Self::Named(zone) => {
+                Some(zone.sum_offset_changes(start_micros, end_micros)? * 1_000_000)
+            }
+            Self::Abbreviated(history) => {
+                history.iter().all(|it| it.1 == history[0].1).then_some(0)
+            }
+        }
+    }
 }
 
 /// Writes an IANA name or an ISO offset such as `+05:30`.

@@ -49,6 +49,22 @@ impl NamedZone {
         self.get_rules().to_offset(convert_instant(utc_micros)).seconds()
     }
 
+    /// Returns `None` if an instant is so late that its transitions are those of an earlier one.
+    pub(super) fn sum_offset_changes(&self, start_micros: i64, end_micros: i64) -> Option<i64> {
+        if end_micros / 1_000_000 > PERIODIC_START_SECONDS {
+            return None;
+        }
+        let (start, end) = (convert_instant(start_micros), convert_instant(end_micros));
+        let mut offset = self.get_rules().to_offset(start).seconds();
+        let transitions = self.get_rules().following(start).take_while(|it| it.timestamp() <= end);
+        let changes = transitions.map(|it| it.offset().seconds());
+        Some(
+            changes
+                .map(|next| i64::from((next - std::mem::replace(&mut offset, next)).abs()))
+                .sum(),
+        )
+    }
+
     pub fn get_abbreviation(&self, utc_micros: i64) -> String {
         self.get_rules().to_offset_info(convert_instant(utc_micros)).abbreviation().to_owned()
     }

@@ -27,7 +27,7 @@ use shoal_sql::convert_error;
 use self::files::SnapshotFiles;
 use super::{ManifestCache, TableMetadata};
 use crate::create_unsupported_error;
-use crate::table::create_row_predicate;
+use crate::pruning::create_row_predicate;
 
 /// Limits the rows that one scan adds to a plan, after its projection and its filters.
 const MAX_ROW_BYTES: usize = 32 << 20;

@@ -1,0 +1,25 @@
+# Pruning through expressions
+
+**Problem.** `date(created_at) = …`, `date_trunc`, `extract` and `AT TIME ZONE` made a task of every file. Only casts in UTC pruned,
+each by a formula for its inverse, and the binder's conversion to local time hid even those.
+
+| Option | Outcome |
+|---|---|
+| An inverse for each function | Not built. Each is a second implementation whose rounding must agree with the first, for every unit and zone |
+| Map each file's bounds forwards | Not built. It costs an evaluation for each file, 1.5 million at the brief's scale, and row groups and pages would need it again |
+| Search for the boundary with the function itself | Chosen. Its result is a plain range, which manifests, files, row groups, pages and the filter on codes already use. The cost does not depend on the files |
+| Replace the filter by that range in the optimiser | Not built. A mistake would then add rows as well as lose them, and a plan template would depend on the literal |
+
+**The search** goes one step at a time, from the comparison down to the column. A single search over the whole expression is wrong
+once a step is monotonic only up to some distance: `date_trunc` can bring two distant inputs within that distance of each other.
+Each round evaluates 33 values, so a timestamp takes 12 rounds.
+
+**What is not quite monotonic.** Local time steps back at a transition, and in St. John's until 2011 that crossed midnight, so even a
+date goes backwards. 30 January 23:00 plus a month is later than 31 January 01:00 plus a month. A quotient's scale depends on its
+operands. Each of these widens the bound, and only where it applies: a day without a nearby transition reads exactly its own files.
+The same table of functions now decides which group keys are evaluated on interval ends instead of rows.
+
+**Partition values** need no order: a filter is evaluated once for each distinct tuple. An error keeps the file.
+
+**A wrong guess.** The first test of struct fields pruned nothing, because pyiceberg records only counts for them. Java records bounds.
+The property test found that an Iceberg partition of NaN also holds NaNs of the other sign, so floats' partition values are not evaluated.

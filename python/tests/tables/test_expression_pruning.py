@@ -1,0 +1,180 @@
+"""Filters on functions, struct fields and partition values skip files, and never a match."""
+
+import operator
+import random
+import re
+from datetime import UTC, datetime, timedelta
+from decimal import Decimal
+from itertools import pairwise
+
+import pyarrow as pa
+import pytest
+from pyiceberg.io.pyarrow import _dataframe_to_data_files as write_data_files
+from pyiceberg.transforms import DayTransform
+
+from tables.test_unusual_tables import warehouse as warehouse
+
+# Each zone has a transition on its day: by an hour, across midnight, by half an hour and by a day.
+TRANSITION_DAYS = {
+    "America/New_York": datetime(2024, 11, 3, tzinfo=UTC),
+    "Europe/Berlin": datetime(2024, 3, 31, tzinfo=UTC),
+    "America/St_Johns": datetime(2009, 11, 1, tzinfo=UTC),
+    "Australia/Lord_Howe": datetime(2024, 4, 6, tzinfo=UTC),
+    "Pacific/Apia": datetime(2011, 12, 30, tzinfo=UTC),
+    "UTC": datetime(1970, 1, 1, tzinfo=UTC),
+}
+EXPRESSIONS = [
+    "tz::date",
+    "tz::timestamp",
+    "ts::timestamptz",
+    "d::timestamptz",
+    "date_trunc('hour', tz)",
+    "date_trunc('day', tz)",
+    "date_trunc('month', tz)",
+    "date_trunc('day', ts::timestamptz)",
+    "date_trunc('day', tz, '{zone}')",
+    "date_trunc('hour', tz AT TIME ZONE '{zone}') AT TIME ZONE '{zone}'",
+    "date_bin('45 minutes', tz, '2001-01-01')",
+    "tz + interval '1 day'",
+    "tz - interval '1 month'",
+    "ts + interval '1 month'",
+    "tz - interval '90 minutes'",
+    "extract(year FROM tz)",
+    "extract(hour FROM tz)",
+    "date_part('epoch', ts)",
+    "floor(extract(epoch FROM tz) / 7200) * 7200",
+    "to_timestamp(millis / 1000)::date",
+    "to_timestamp(millis / 1000.0)",
+    "d - DATE '2000-01-01'",
+    "7 - millis * -3",
+    "millis / -86400000",
+    "millis % 7",
+    "abs(amount)",
+    "round(amount / 3, -1)",
+    "amount::int",
+    "ceil(amount::float8 * -0.1)",
+    "floor(ratio)",
+    "(event).at::date",
+]
+COMPARISONS = {"=": operator.eq, "<": operator.lt, "<=": operator.le, ">": operator.gt}
+COMPARISONS |= {">=": operator.ge, "<>": operator.ne}
+
+
+def create_rows(times: list[datetime | None]) -> pa.Table:
+    def map_times(function):
+        return [it and function(it) for it in times]
+
+    return pa.table(
+        {
+            "id": range(len(times)),
+            "tz": times,
+            "ts": map_times(lambda it: it.replace(tzinfo=None)),
+            "d": map_times(datetime.date),
+            "millis": map_times(lambda it: int(it.timestamp() * 1000)),
+            "amount": map_times(lambda it: Decimal(int(it.timestamp()) // 36) / Decimal("100.00")),
+            "ratio": map_times(lambda it: it.timestamp() / 3600 if it.minute else float("nan")),
+            "event": map_times(lambda it: {"at": it}),
+        }
+    )
+
+
+def write_table(warehouse, name, rows, file_row_count, is_partitioned=False):
+    table = warehouse.create_table(name, rows.schema)
+    tz_id, field_id = (table.schema().find_field(it).field_id for it in ("tz", "event.at"))
+    if is_partitioned:
+        table.update_spec().add_field("tz", DayTransform(), "day").commit()
+    with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
+        for offset in range(0, len(rows), file_row_count):
+            file_rows = rows.slice(offset, file_row_count)
+            for data_file in write_data_files(table.metadata, file_rows, table.io):
+                # Unlike Java, pyiceberg records no bounds for the fields of structs.
+                for bounds in (data_file.lower_bounds, data_file.upper_bounds):
+                    bounds.update({field_id: bounds[tz_id]} if tz_id in bounds else {})
+                append.append_data_file(data_file)
+    warehouse.publish_table(table)
+
+
+@pytest.mark.parametrize("zone", TRANSITION_DAYS)
+def test_random_comparisons_keep_every_matching_row(warehouse, zone):
+    rng, name = random.Random(zone), re.sub(r"\W", "_", zone).lower()
+    steps = [timedelta(minutes=5 * it, microseconds=rng.choice([-1, 0, 1])) for it in range(1152)]
+    rows = create_rows([TRANSITION_DAYS[zone] - timedelta(days=2) + it for it in steps] + [None])
+    write_table(warehouse, name, rows, 384)
+    # Row groups this small are evaluated row by row.
+    warehouse.write_file(f"db/{name}_reference/0.parquet", rows, row_group_size=31)
+    warehouse.connection.execute(f"SET TimeZone = '{zone}'")
+
+    def list_ids(condition):
+        return {it for (it,) in warehouse.run_query(f"SELECT id FROM db.{name} WHERE {condition}")}
+
+    for expression in (it.format(zone=zone) for it in EXPRESSIONS):
+        sql = f"SELECT id, {expression} AS value FROM db.{name}_reference"
+        sql = f"SELECT id, value::text, dense_rank() OVER (ORDER BY value) FROM ({sql}) t"
+        values = sorted(it for it in warehouse.run_query(sql) if it[1] is not None)
+        # The values before and after a step backwards are the likeliest to be lost.
+        reversals = [it for a, b in pairwise(values) if a[2] > b[2] for it in (a, b)]
+        for _, text, rank in rng.sample(values, 2) + reversals[:4]:
+            for symbol, compare in rng.sample(list(COMPARISONS.items()), 3):
+                condition = f"{expression} {symbol} '{text}'"
+                assert list_ids(condition) == {it[0] for it in values if compare(it[2], rank)}, (
+                    condition
+                )
+        choices = rng.choices(values, k=rng.choice([4, 12]))
+        condition = f"{expression} IN ({', '.join(repr(it[1]) for it in choices)})"
+        ranks = {it[2] for it in choices}
+        assert list_ids(condition) == {it[0] for it in values if it[2] in ranks}, condition
+
+    fields = [f"extract({it} FROM tz)" for it in ("year", "month", "day", "hour")]
+    values = warehouse.run_query(f"SELECT id, {', '.join(fields)} FROM db.{name}_reference")
+    for _, *expected in rng.sample(values[:-1], 20):
+        condition = " AND ".join(
+            f"{it} = {value}" for it, value in zip(fields, expected, strict=True)
+        )
+        assert list_ids(condition) == {it[0] for it in values if list(it[1:]) == expected}
+
+
+@pytest.fixture(scope="module")
+def daily_tables(warehouse):
+    times = [datetime(2024, 1, 1, 12, tzinfo=UTC) + timedelta(days=it) for it in range(60)]
+    write_table(warehouse, "scans", create_rows(times), 60, is_partitioned=True)
+    parts = pa.table({"part": [f"{it:%m-%d}" for it in times], "id": range(60)})
+    table = warehouse.create_table("parts", parts.schema)
+    table.update_spec().add_identity("part").commit()
+    table.append(parts)
+    warehouse.publish_table(table)
+    for index, time in enumerate(times):
+        warehouse.write_file(f"db/daily/month={time:%m}/day={time:%d}/0.parquet", {"id": [index]})
+
+
+@pytest.mark.parametrize("zone", ["UTC", "America/New_York"])
+@pytest.mark.parametrize(
+    ("source", "file_count"),
+    [
+        ("scans WHERE date(tz) = '2024-02-29'", 1),
+        ("scans WHERE tz::date IN ('2024-01-01', '2024-01-20', '2024-02-02', '2024-02-29')", 4),
+        ("scans WHERE date_trunc('day', tz) >= '2024-02-28' OR date(ts) < '2024-01-02'", 3),
+        ("scans WHERE (tz AT TIME ZONE 'Europe/Berlin')::date = '2024-02-29'", 1),
+        ("scans WHERE ts >= TIMESTAMPTZ '2024-02-29 00:00+00'", 1),
+        (
+            "scans WHERE extract(day FROM tz) = 5"
+            " AND extract(month FROM tz) = 2 AND extract(year FROM tz) = 2024",
+            1,
+        ),
+        ("scans WHERE date_part('year', d) = 2024 AND date_part('month', d) = 2", 29),
+        ("scans WHERE floor(extract(epoch FROM tz) / 300) * 300 >= 1709164800", 1),
+        ("scans WHERE to_timestamp(millis / 1000.0)::date = '2024-02-29'", 1),
+        ("scans WHERE d + 1 > '2024-02-29'", 1),
+        ("scans WHERE (event).at >= '2024-02-29'", 1),
+        ("scans WHERE (event).at::date = '2024-02-29'", 1),
+        ("parts WHERE right(part, 2) = '30'", 1),
+        ("daily WHERE month = 2 AND day = 29", 1),
+        ("daily WHERE month || day >= '0228'", 2),
+    ],
+)
+def test_filter_reads_only_the_matching_files(warehouse, daily_tables, zone, source, file_count):
+    warehouse.connection.execute(f"SET TimeZone = '{zone}'")
+    warehouse.connection.execute("SET shoal.fragment_cache = off")
+    sql = f"SELECT count(id) FROM db.{source}"
+    plan = "\n".join(it for (it,) in warehouse.run_query(f"EXPLAIN ANALYZE {sql}"))
+    assert max(map(int, re.findall(r"Stage \d+: (\d+) task", plan))) == file_count, plan
+    assert warehouse.run_query(sql) == [(file_count,)]
