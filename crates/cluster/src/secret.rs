@@ -24,7 +24,7 @@ impl PeerSecret {
     }
 
     /// Returns 32 bytes. Keys for different purposes are independent.
-    pub(crate) fn derive_key(&self, purpose: &str) -> hmac::Tag {
+    pub fn derive_key(&self, purpose: &str) -> hmac::Tag {
         hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0), purpose.as_bytes())
     }
 }

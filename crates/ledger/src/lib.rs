@@ -24,6 +24,7 @@ mod keys;
 mod legacy;
 mod members;
 mod orphans;
+mod polling;
 mod queries;
 mod records;
 mod requests;

@@ -54,6 +54,7 @@ use crate::planning::limiter::NodeLimiter;
 use crate::process::update_metrics;
 use crate::readiness::store_access::StoreAccessChecker;
 use crate::submission::owners::QueryOwners;
+use crate::submission::pages::TokenKey;
 use crate::submission::rejections::RejectionRecorder;
 use crate::submission::results::ResultReader;
 use crate::submission::service::{MAX_PLANNED_MIB, NodeService};
@@ -243,6 +244,7 @@ impl Node {
             results: ResultReader::new(options.get_read_ahead_bytes()),
             result_index: result_index.clone(),
             owners: QueryOwners::new(options.server.users.clone()),
+            token_key: TokenKey::new(options.peer_secret.clone()),
             control: control.clone(),
             drain_expiry: options.server.drain.expiry.clone(),
             forwarder: forwarder.clone(),

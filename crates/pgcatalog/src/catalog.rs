@@ -300,6 +300,7 @@ impl SystemCatalog {
                 true => self.resolve_search_path(session).await,
                 false => session.clone(),
             };
+            resolved.set("shoal.dialect", "postgresql")?;
             // Each operator is bound on its own, and all must see one time.
             resolved.set_start_times(Some(session.get_start_times()));
             let (catalog, query) = (self.clone(), query.clone());

@@ -2,7 +2,9 @@
 
 use std::collections::HashSet;
 
+use arrow::datatypes::FieldRef;
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_sql::TrinoType;
 use shoal_sql::names::parse_qualified_name;
 
 use crate::SettingChange;
@@ -10,7 +12,9 @@ use crate::backends::BackendRequest;
 use crate::context::Context;
 use crate::definitions::PG_CATALOG;
 use crate::memory::{PARSER_BYTES_PER_BYTE, reserve_bytes};
+use crate::trino_tables::format_type_name;
 use crate::type_catalog::{find_type_by_oid, format_catalog_type};
+use crate::types::get_column_comment;
 use crate::value::{ObjectKind, SqlType, Value};
 
 /// Receives values of the function's parameter types.
@@ -27,8 +31,7 @@ pub(crate) struct Function {
 /// Returns the result of a function that describes something that a lake does not have.
 pub(crate) fn find_constant_function(name: &str) -> Option<(SqlType, Value)> {
     Some(match name {
-        "col_description"
-        | "obj_description"
+        "obj_description"
         | "shobj_description"
         | "pg_get_constraintdef"
         | "pg_get_expr"
@@ -70,6 +73,10 @@ pub(crate) fn find_function(name: &str, argument_count: usize) -> Option<Functio
         "cancel_query" => (vec![Text], Boolean, |context, arguments| {
             Ok(context.cancel_query(get_text(arguments, 0).parse()?)?.into())
         }),
+        "col_description" => (vec![Oid, Integer], Text, |context, arguments| {
+            let column = find_column(context, arguments)?;
+            Ok(column.as_deref().and_then(get_column_comment).into())
+        }),
         "current_schemas" => (vec![Boolean], Text.to_array(), list_current_schemas),
         "current_setting" => {
             ([Text, Boolean].into_iter().take(argument_count.max(1)).collect(), Text, read_setting)
@@ -92,6 +99,11 @@ pub(crate) fn find_function(name: &str, argument_count: usize) -> Option<Functio
         }
         "pg_table_is_visible" => (vec![OidAlias(Class)], Boolean, |context, arguments| {
             Ok(context.is_table_visible(get_integer(arguments, 0))?.into())
+        }),
+        // The type in Trino's listings, of the column that the arguments of `col_description` name.
+        "pg_trino_type" => (vec![Oid, Integer], Text, |context, arguments| {
+            let column = find_column(context, arguments)?;
+            Ok(column.map(|it| format_type_name(&TrinoType::from_field(&it))).into())
         }),
         "set_config" => (vec![Text, Text, Boolean], Text, change_setting),
         "to_regclass" => (vec![Text], OidAlias(Class), |context, arguments| {
@@ -134,6 +146,14 @@ fn get_integer(arguments: &[Value], index: usize) -> i64 {
 
 fn get_text(arguments: &[Value], index: usize) -> &str {
     arguments[index].as_text().unwrap_or_default()
+}
+
+/// `arguments` are a table's OID and a column's number.
+fn find_column(context: &Context, arguments: &[Value]) -> Result<Option<FieldRef>> {
+    let (oid, number) = (get_integer(arguments, 0), get_integer(arguments, 1));
+    let Ok(index) = usize::try_from(number - 1) else { return Ok(None) };
+    context.load_schemas([oid].into_iter())?;
+    Ok(context.get_schema(oid).and_then(|schema| schema.fields().get(index).cloned()))
 }
 
 fn list_current_schemas(context: &Context, arguments: &[Value]) -> Result<Value> {

@@ -17,6 +17,7 @@ mod memory;
 mod scalar;
 mod settings;
 mod tables;
+mod trino_tables;
 mod type_catalog;
 pub mod types;
 mod value;
@@ -26,3 +27,4 @@ pub use catalog::{
     CatalogResult, MetadataSource, QueryLimiter, SystemCatalog, TableEntry, TableKind,
 };
 pub use settings::SettingChange;
+pub use type_catalog::find_type_by_name;

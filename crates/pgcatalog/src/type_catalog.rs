@@ -30,7 +30,8 @@ pub(crate) fn find_type_by_oid(oid: i64) -> Option<Type> {
     list_types().find(|candidate| i64::from(candidate.oid()) == oid)
 }
 
-pub(crate) fn find_type_by_name(name: &str) -> Option<Type> {
+/// Returns the type that `name` denotes, which has no modifier.
+pub fn find_type_by_name(name: &str) -> Option<Type> {
     let name = name.trim().to_lowercase();
     let name = name.trim_start_matches("pg_catalog.");
     if let Some(element) = name.strip_suffix("[]").filter(|it| !it.ends_with("[]")) {

@@ -2,6 +2,7 @@
 
 use arrow::datatypes::{DataType, Field, FieldRef, IntervalUnit, TimeUnit};
 use pgwire::api::Type;
+use shoal_sql::names::COMMENT_KEY;
 
 /// The key of a field's metadata that holds the OID of its type, where Arrow has no equivalent.
 pub(crate) const TYPE_OID_KEY: &str = "postgresql.type_oid";
@@ -46,6 +47,11 @@ pub fn get_column_type(field: &Field) -> Type {
         }
         data_type => get_postgres_type(data_type),
     }
+}
+
+/// Returns the comment of a column from [`MetadataSource::load_schema`](crate::MetadataSource).
+pub(crate) fn get_column_comment(field: &Field) -> Option<&str> {
+    field.metadata().get(COMMENT_KEY).map(String::as_str)
 }
 
 /// Returns the type under which a client is asked to send a parameter.
@@ -150,7 +156,7 @@ pub fn format_type_name(field: &Field) -> String {
 }
 
 /// Returns the SQL name of `postgres_type` with `modifier`, which is -1 for none.
-pub(crate) fn format_type(postgres_type: &Type, modifier: i32) -> String {
+pub fn format_type(postgres_type: &Type, modifier: i32) -> String {
     if let Some(element) = get_array_element(postgres_type) {
         return format!("{}[]", format_type(&element, modifier));
     }

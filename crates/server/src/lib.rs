@@ -1,4 +1,4 @@
-//! The client protocols: PostgreSQL's, Arrow Flight SQL and HTTP.
+//! The client protocols: PostgreSQL's, Arrow Flight SQL, and HTTP with Trino's.
 //!
 //! All translate requests into calls of a [`QueryService`] and encode its results. They know
 //! nothing of how a query runs, and a client's disconnect never cancels one.
@@ -12,6 +12,7 @@ mod large_input;
 mod listener;
 mod parsing;
 mod password;
+mod polling;
 mod postgres;
 mod quota;
 mod request_body;
@@ -27,6 +28,7 @@ pub use flight::serve_flight;
 pub use http::serve_http;
 pub use listener::ServerOptions;
 pub use password::PasswordHash;
+pub use polling::{PageOutcome, PollingService};
 pub use postgres::serve_postgres;
 pub use quota::{Permit, Quota};
 pub use request_memory::RequestMemory;

@@ -13,7 +13,7 @@ use shoal_pgcatalog::{Backends, SystemCatalog};
 use shoal_sql::{Description, Query, Session};
 use tokio_util::sync::CancellationToken;
 
-use crate::{Permit, RequestMemory};
+use crate::{Permit, PollingService, RequestMemory};
 
 /// A query to accept.
 #[derive(Clone, Debug)]
@@ -26,14 +26,23 @@ pub struct QueryRequest {
     pub parameters: Vec<ScalarValue>,
     /// Requests of one user with the same key are the same query.
     pub idempotency_key: Option<String>,
+    /// An ID from [`PollingService::allocate_query_id`]. Requests with the same one are the same query.
+    pub query_id: Option<QueryId>,
     /// Ends the planning of the query, which has no ID to cancel yet.
     pub cancellation: CancellationToken,
 }
 
 impl QueryRequest {
-    /// Creates a request without an idempotency key.
+    /// Creates a request without an idempotency key or an ID.
     pub fn new(session: Session, query: Query, parameters: Vec<ScalarValue>) -> Self {
-        Self { session, query, parameters, idempotency_key: None, cancellation: Default::default() }
+        Self {
+            session,
+            query,
+            parameters,
+            idempotency_key: None,
+            query_id: None,
+            cancellation: Default::default(),
+        }
     }
 }
 
@@ -116,6 +125,11 @@ pub trait QueryService: Send + Sync + 'static {
     /// Returns the cluster's nodes and latencies, and some of the queries that `user` may see.
     async fn get_overview(&self, _user: &str) -> Result<Overview> {
         Err(report_missing_monitor())
+    }
+
+    /// Returns what Trino's protocol needs besides this trait.
+    fn get_polling_service(&self) -> Result<&dyn PollingService> {
+        Err(Error::new(ErrorKind::Unsupported, "this service does not support polling"))
     }
 
     /// Returns what lists the tables, and answers catalog queries without the ledger.

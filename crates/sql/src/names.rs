@@ -7,6 +7,9 @@ pub use shoal_functions::field_names::get_field_name;
 
 pub use crate::parse::{fold_identifier, fold_object_name, get_item_name, quote_identifier};
 
+/// The metadata key of a column's comment, in the schemas that are listed.
+pub const COMMENT_KEY: &str = "shoal.comment";
+
 /// Returns the folded parts of a name such as `freight."Shipments"`, or `None` if it is invalid.
 pub fn parse_qualified_name(text: &str) -> Option<Vec<String>> {
     let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(text).ok()?;

@@ -11,6 +11,7 @@ use serde::de::{self, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use shoal_scan::Constant;
+use shoal_sql::names::COMMENT_KEY;
 
 use super::defaults::parse_default;
 use crate::query_types::derive_query_field;
@@ -31,6 +32,7 @@ struct IcebergField {
     name: String,
     required: bool,
     r#type: IcebergType,
+    doc: Option<String>,
     /// Kept as text, because `serde_json` may parse a float one unit in the last place off.
     initial_default: Option<Box<RawValue>>,
 }
@@ -114,12 +116,21 @@ pub(crate) struct TableSchema {
     /// a column is `BinaryView` in `arrow_schema`, and fails only the queries that use it.
     pub unsupported_columns: BTreeMap<i32, String>,
     pub column_types: Arc<ColumnTypes>,
+    /// The comment of each top-level column.
+    comments: Arc<[Option<String>]>,
 }
 
 impl TableSchema {
-    /// Returns `query_schema`, in which the `required` columns are non-nullable.
+    /// Returns `query_schema`, in which the `required` columns are non-nullable, with the comments.
     pub(crate) fn create_declared_schema(&self) -> SchemaRef {
-        let columns = self.arrow_schema.fields().iter().map(|column| derive_query_field(column));
+        let columns =
+            self.arrow_schema.fields().iter().zip(&*self.comments).map(|(column, comment)| {
+                let mut column = derive_query_field(column);
+                if let Some(comment) = comment {
+                    column.metadata_mut().insert(COMMENT_KEY.to_owned(), comment.clone());
+                }
+                column
+            });
         Arc::new(Schema::new(Fields::from_iter(columns)))
     }
 }
@@ -165,6 +176,7 @@ impl IcebergSchema {
             defaults: converter.defaults,
             unsupported_columns,
             column_types: Arc::new(column_types),
+            comments: self.fields.iter().map(|field| field.doc.clone()).collect(),
         }
     }
 

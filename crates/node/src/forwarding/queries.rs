@@ -345,31 +345,42 @@ impl Forwarder {
 impl NodeService {
     /// Submits a query at a peer if this node is unavailable, and here if that peer fails or is late.
     pub(crate) async fn submit_or_forward(&self, request: QueryRequest) -> Result<Progress> {
-        let query_id = self.create_query_id();
-        let substitute =
-            match self.forwarder.choose_substitute(request.session.get_workload_class()).await {
-                Some(substitute) => substitute,
-                None => tokio::select! {
-                    preparation = self.prepare_submission(request.clone(), query_id, false) => {
-                        let started_at = Instant::now();
-                        let error = match preparation {
-                            Ok(Preparation::Planned(planned, None, reservation)) => {
-                                let submission = planned.submission.clone();
-                                let preparation = Preparation::Planned(planned, None, reservation);
-                                return self.submit_or_confirm(preparation, submission).await;
-                            }
-                            // An idempotency key leads a peer to the same query.
-                            Ok(preparation) => match self.submit_prepared(preparation).await {
-                                Err(error) if started_at.elapsed() < RELAY_TIMEOUT => error,
-                                outcome => return outcome,
-                            },
-                            Err(error) => error,
-                        };
-                        self.find_substitute_after(&error).await.ok_or(error)?
-                    }
-                    substitute = self.forwarder.wait_for_store_fault() => substitute,
-                },
-            };
+        // Other nodes may submit an ID that the client knows, as they may a forwarded one.
+        let is_id_known = request.query_id.is_some();
+        let query_id = request.query_id.unwrap_or_else(|| self.create_query_id());
+        if request.session.get_pinned_objects().is_some() {
+            // Only this node has the transaction's snapshots.
+            return self
+                .submit_prepared(self.prepare_submission(request, query_id, false).await?)
+                .await;
+        }
+        let substitute = match self
+            .forwarder
+            .choose_substitute(request.session.get_workload_class())
+            .await
+        {
+            Some(substitute) => substitute,
+            None => tokio::select! {
+                preparation = self.prepare_submission(request.clone(), query_id, is_id_known) => {
+                    let started_at = Instant::now();
+                    let error = match preparation {
+                        Ok(Preparation::Planned(planned, None, reservation)) => {
+                            let submission = planned.submission.clone();
+                            let preparation = Preparation::Planned(planned, None, reservation);
+                            return self.submit_or_confirm(preparation, submission).await;
+                        }
+                        // An idempotency key leads a peer to the same query.
+                        Ok(preparation) => match self.submit_prepared(preparation).await {
+                            Err(error) if started_at.elapsed() < RELAY_TIMEOUT => error,
+                            outcome => return outcome,
+                        },
+                        Err(error) => error,
+                    };
+                    self.find_substitute_after(&error).await.ok_or(error)?
+                }
+                substitute = self.forwarder.wait_for_store_fault() => substitute,
+            },
+        };
         let submission = Request::Submit { query_id, request: EncodedRequest::new(&request)? };
         let cancellation = request.cancellation.clone();
         let answer = self.forwarder.forward_query(substitute, submission);

@@ -74,7 +74,12 @@ impl QueryPlanner {
             return self.system_catalog.describe_query(session, query, declared_types).await;
         }
         self.sql
-            .describe(session, query, declared_types, &SnapshotRecorder::new(&self.tables, session))
+            .describe(
+                session,
+                query,
+                declared_types,
+                &SnapshotRecorder::new(&self.tables, &self.system_catalog, session),
+            )
             .await
     }
 
@@ -83,7 +88,7 @@ impl QueryPlanner {
         QueryRequest { session, query, parameters, .. }: &QueryRequest,
         options: &SplitOptions,
     ) -> Result<PinnedPlan> {
-        let tables = SnapshotRecorder::new(&self.tables, session);
+        let tables = SnapshotRecorder::new(&self.tables, &self.system_catalog, session);
         let PlannedQuery { plan, schema } = if query.is_catalog_query() {
             self.plan_catalog_query(session, query, parameters).await?
         } else if query.may_call_function("current_schema") {

@@ -12,7 +12,8 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use shoal_catalog::{CatalogObject, MetadataTableKind, TableVersions, check_field_uses};
 use shoal_core::{Error, ErrorKind, Result, Snapshots, TableVersion};
-use shoal_sql::{Relation, Session, TableName, TableResolver, ViewBinding};
+use shoal_pgcatalog::SystemCatalog;
+use shoal_sql::{Dialect, Relation, Session, TableName, TableResolver, ViewBinding};
 use tokio::sync::OnceCell;
 
 use crate::planning::metadata::Tables;
@@ -23,6 +24,7 @@ type ObjectName = (String, String);
 /// Resolves the tables of one query, and records the snapshot that each was pinned to.
 pub(crate) struct SnapshotRecorder<'a> {
     tables: &'a Tables,
+    system_catalog: &'a Arc<SystemCatalog>,
     session: &'a Session,
     /// One lookup serves all versions and metadata tables of a table, in all views.
     lookups: Mutex<BTreeMap<ObjectName, Arc<OnceCell<CatalogObject>>>>,
@@ -37,11 +39,16 @@ pub(crate) struct SnapshotRecorder<'a> {
 }
 
 impl<'a> SnapshotRecorder<'a> {
-    pub(crate) fn new(tables: &'a Tables, session: &'a Session) -> Self {
+    pub(crate) fn new(
+        tables: &'a Tables,
+        system_catalog: &'a Arc<SystemCatalog>,
+        session: &'a Session,
+    ) -> Self {
         let (lookups, pinned_bytes, catalog_time, snapshots, names, virtual_tables) =
             Default::default();
         Self {
             tables,
+            system_catalog,
             session,
             lookups,
             pinned_bytes,
@@ -57,9 +64,13 @@ impl<'a> SnapshotRecorder<'a> {
         let key = (namespace.to_owned(), name.to_owned());
         let lookup = self.lookups.lock().entry(key.clone()).or_default().clone();
         let pin_object = || async {
-            let object = self.tables.catalog.pin_object(namespace, name).await?;
+            let kept = self.session.get_pinned_objects();
+            let object = match kept.and_then(|objects| objects.find_object(&key)) {
+                Some(object) => object,
+                None => self.tables.catalog.pin_object(namespace, name).await?,
+            };
             self.tables.catalog.charge_metadata(&object, &mut self.pinned_bytes.lock())?;
-            Result::<_>::Ok(object)
+            Result::<_>::Ok(kept.map_or(object.clone(), |it| it.insert_object(&key, object)))
         };
         let object = lookup.get_or_try_init(pin_object).await?;
         self.names.lock().insert(key);
@@ -113,7 +124,14 @@ impl<'a> SnapshotRecorder<'a> {
 #[async_trait]
 impl TableResolver for SnapshotRecorder<'_> {
     async fn resolve_table(&self, name: &TableName) -> Result<Relation> {
-        if let Some(table) = self.tables.virtual_tables.find_table(self.session, name).await? {
+        let is_trino = self.session.get_dialect() == Dialect::Trino;
+        let table = match is_trino && name.version == TableVersion::Current {
+            true => self.system_catalog.find_trino_table(self.session, &name.namespace, &name.name),
+            false => None,
+        };
+        if let Some(table) =
+            table.or(self.tables.virtual_tables.find_table(self.session, name).await?)
+        {
             let key = (name.namespace.clone(), name.name.clone());
             return Ok(Relation::Table(
                 self.virtual_tables.lock().entry(key).or_insert(table).clone(),

@@ -2,6 +2,7 @@
 
 pub(crate) mod acceptance;
 pub(crate) mod owners;
+pub(crate) mod pages;
 pub(crate) mod profiles;
 pub(crate) mod rejections;
 pub(crate) mod results;

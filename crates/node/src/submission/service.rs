@@ -19,7 +19,9 @@ use shoal_monitor::{Monitor, Overview, PlanningTimes, QueryRecord, QueryReport};
 use shoal_pgcatalog::{Backends, QueryLimiter, SystemCatalog};
 use shoal_planner::SplitOptions;
 use shoal_scheduler::{AdmissionRequest, Progress, Submission};
-use shoal_server::{Permit, QueryRequest, QueryResult, QueryService, RequestMemory};
+use shoal_server::{
+    Permit, PollingService, QueryRequest, QueryResult, QueryService, RequestMemory,
+};
 use shoal_sql::{Description, Query, Session};
 use shoal_storage::Storage;
 use tokio::sync::Semaphore;
@@ -35,6 +37,7 @@ use crate::planning::{PinnedPlan, QueryPlanner};
 use crate::readiness::store_access::StoreAccessChecker;
 use crate::submission::acceptance::{PlannedSubmission, Preparation, convert_lookup};
 use crate::submission::owners::QueryOwners;
+use crate::submission::pages::TokenKey;
 use crate::submission::rejections::RejectionRecorder;
 use crate::submission::results::{ResultReader, estimate_transfer_bytes};
 
@@ -62,6 +65,7 @@ pub(crate) struct NodeService {
     pub(crate) results: ResultReader,
     pub(crate) result_index: Arc<ResultIndex>,
     pub(crate) owners: QueryOwners,
+    pub(crate) token_key: TokenKey,
     pub(crate) control: ControlHandle,
     pub(crate) forwarder: Arc<Forwarder>,
     pub(crate) store_access: Arc<StoreAccessChecker>,
@@ -172,6 +176,10 @@ impl QueryService for NodeService {
 
     async fn get_overview(&self, user: &str) -> Result<Overview> {
         Ok(self.monitor.get_overview(&self.owners.get_grants(user)).await)
+    }
+
+    fn get_polling_service(&self) -> Result<&dyn PollingService> {
+        Ok(self)
     }
 
     fn get_system_catalog(&self) -> &Arc<SystemCatalog> {

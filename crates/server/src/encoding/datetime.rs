@@ -42,6 +42,16 @@ pub(super) fn write_timestamp(micros: i64, zone: Option<TimeZone>, output: &mut 
     output.put_slice(era);
 }
 
+/// Writes all six fractional digits, as Trino does. The year must be positive.
+pub(super) fn write_padded_timestamp(micros: i64, output: &mut BytesMut) {
+    write_calendar_date(micros.div_euclid(MICROS_PER_DAY), output);
+    output.put_u8(b' ');
+    let time = micros.rem_euclid(MICROS_PER_DAY) as u64;
+    write_clock(time - time % 1_000_000, output);
+    output.put_u8(b'.');
+    write_padded(time % 1_000_000, 6, output);
+}
+
 /// Returns the era suffix, which goes after the time and the offset.
 fn write_calendar_date(days: i64, output: &mut BytesMut) -> &'static [u8] {
     let date = NaiveDate::from_epoch_days(days.rem_euclid(DAYS_PER_400_YEARS) as i32)

@@ -9,6 +9,7 @@ mod datetime;
 mod nested;
 mod number;
 mod scalar;
+mod trino;
 
 use arrow::array::{Array, ArrayRef};
 use arrow::buffer::NullBuffer;
@@ -24,6 +25,7 @@ pub(crate) use self::arrow_numerics::{export_result, export_schema};
 pub(crate) use self::chunks::{RowChunk, RowWriter, encode_rows};
 pub(crate) use self::datetime::{MICROS_PER_DAY, POSTGRES_EPOCH_DAYS, POSTGRES_EPOCH_MICROS};
 pub(crate) use self::number::{NUMERIC_BASE_DIGITS, NUMERIC_NEGATIVE};
+pub(crate) use self::trino::get_client_type;
 use crate::types::get_column_type;
 
 /// Appends the value at a row index, which must not be null.
@@ -34,6 +36,10 @@ pub(crate) enum Format {
     Text,
     Binary,
     Json,
+    /// The JSON of Trino's protocol.
+    Trino {
+        has_parametric_datetime: bool,
+    },
 }
 
 /// Writes the values of one column of one batch.
@@ -49,7 +55,9 @@ impl ColumnEncoder {
         format: Format,
         zone: TimeZone,
     ) -> Result<Self> {
-        let writer = if array.data_type().is_nested() {
+        let writer = if let Format::Trino { has_parametric_datetime } = format {
+            trino::create_writer(&get_client_type(field, has_parametric_datetime), array)?
+        } else if array.data_type().is_nested() {
             nested::create_writer(field, array, format, zone)?
         } else {
             scalar::create_writer(&get_column_type(field), array, format, zone)?

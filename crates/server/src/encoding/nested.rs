@@ -51,7 +51,7 @@ fn create_list_writer(
         match format {
             Format::Text => write_text_array(&elements, range, output),
             Format::Binary => write_binary_array(&elements, element_oid, range, output),
-            Format::Json => {
+            Format::Json | Format::Trino { .. } => {
                 output.put_u8(b'[');
                 write_separated(range, output, |index, output| elements.write_json(index, output));
                 output.put_u8(b']');
@@ -117,8 +117,17 @@ fn create_map_writer(maps: &MapArray, zone: TimeZone) -> Result<ValueWriter> {
     let fields = maps.entries().fields();
     let keys = ColumnEncoder::new(&fields[0], maps.keys(), Format::Json, zone)?;
     let values = ColumnEncoder::new(&fields[1], maps.values(), Format::Json, zone)?;
+    Ok(create_object_writer(maps, keys, values))
+}
+
+/// `keys` and `values` write JSON.
+pub(super) fn create_object_writer(
+    maps: &MapArray,
+    keys: ColumnEncoder,
+    values: ColumnEncoder,
+) -> ValueWriter {
     let offsets = maps.offsets().clone();
-    Ok(Box::new(move |row, output| {
+    Box::new(move |row, output| {
         output.put_u8(b'{');
         write_separated(get_range(&offsets, row), output, |index, output| {
             let start = output.len();
@@ -130,9 +139,9 @@ fn create_map_writer(maps: &MapArray, zone: TimeZone) -> Result<ValueWriter> {
             values.write_json(index, output);
         });
         output.put_u8(b'}');
-    }))
+    })
 }
 
-fn get_range<O: ArrowNativeType>(offsets: &OffsetBuffer<O>, row: usize) -> Range<usize> {
+pub(super) fn get_range<O: ArrowNativeType>(offsets: &OffsetBuffer<O>, row: usize) -> Range<usize> {
     offsets[row].as_usize()..offsets[row + 1].as_usize()
 }

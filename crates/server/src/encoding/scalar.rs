@@ -35,7 +35,7 @@ pub(super) fn create_writer(
             map_values::<Int64Type>(array, |oid, output| output.put_u32(oid as u32))
         }
         Format::Binary => create_binary_writer(array),
-        Format::Json => create_json_writer(array, zone),
+        Format::Json | Format::Trino { .. } => create_json_writer(array, zone),
     })
 }
 
@@ -139,7 +139,7 @@ fn create_json_writer(array: &ArrayRef, zone: TimeZone) -> ValueWriter {
     }
 }
 
-fn map_values<T: ArrowPrimitiveType>(
+pub(super) fn map_values<T: ArrowPrimitiveType>(
     array: &ArrayRef,
     write: impl Fn(T::Native, &mut BytesMut) + Send + Sync + 'static,
 ) -> ValueWriter {
@@ -178,7 +178,7 @@ fn map_intervals(array: &ArrayRef, write: fn(Interval, &mut BytesMut)) -> ValueW
     }
 }
 
-fn map_bytes(array: &ArrayRef, write: fn(&[u8], &mut BytesMut)) -> ValueWriter {
+pub(super) fn map_bytes(array: &ArrayRef, write: fn(&[u8], &mut BytesMut)) -> ValueWriter {
     if let Some(values) = array.as_binary_view_opt().cloned() {
         Box::new(move |row, output| write(values.value(row), output))
     } else if let Some(values) = array.as_fixed_size_binary_opt().cloned() {

@@ -27,6 +27,9 @@ const PLAINTEXT_PATHS: [&str; 2] = ["/health/ready", "/metrics"];
 const LOGIN_ERROR_TEXT: &str =
     "Shoal needs a valid user name and password. Reload this page to enter them.\n";
 
+/// Names the user of Trino's protocol, whose clients send no password unless they have one.
+pub(super) const USER_HEADER: &str = "x-trino-user";
+
 /// A request extension.
 #[derive(Clone)]
 pub(super) struct User(pub(super) String);
@@ -38,7 +41,9 @@ pub(super) async fn identify_user(
     next: Next,
 ) -> Result<Response, ApiError> {
     let header = request.headers().get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
+    let named_user = get_header(request.headers(), USER_HEADER);
     let user = match authenticate_header(&options.users.load(), header) {
+        _ if let Some(user) = named_user.filter(|_| options.users.load().is_empty()) => user,
         Err(_) if request.uri().path() == "/" => {
             let challenge = [(header::WWW_AUTHENTICATE, BASIC_CHALLENGE)];
             return Ok((StatusCode::UNAUTHORIZED, challenge, LOGIN_ERROR_TEXT).into_response());
@@ -49,6 +54,12 @@ pub(super) async fn identify_user(
     request.extensions_mut().insert(User(user));
     request.extensions_mut().insert(options);
     Ok(next.run(request).await)
+}
+
+/// Returns `None` for an empty header too.
+pub(super) fn get_header(headers: &HeaderMap, name: &str) -> Option<String> {
+    let value = String::from_utf8_lossy(headers.get(name)?.as_bytes());
+    Some(value.trim().to_owned()).filter(|it| !it.is_empty())
 }
 
 /// Guards the connections without TLS to a node that has a certificate.

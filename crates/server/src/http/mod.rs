@@ -5,6 +5,7 @@ mod error;
 mod monitoring;
 mod queries;
 mod results;
+mod trino;
 mod ui;
 
 use std::io;
@@ -30,6 +31,9 @@ use crate::drain::CloseSignal;
 use crate::listener::{Admission, accept_connections};
 use crate::tls::{ClientStream, accept_stream};
 use crate::{QueryService, ServerOptions};
+
+/// What `current_database()` returns if a request names no database.
+const DATABASE: &str = "shoal";
 
 /// Leaves room for the longest SQL text after JSON escaping.
 const MAX_BODY_BYTES: usize = 8 * shoal_sql::MAX_SQL_BYTES;
@@ -64,6 +68,11 @@ pub async fn serve_http(
 
 /// A layer applies only to the routes above it.
 fn create_router(service: Arc<dyn QueryService>, options: &ServerOptions) -> Router {
+    // The token is the credential.
+    let token_routes = get(trino::get_page)
+        .head(trino::acknowledge_request)
+        .delete(trino::cancel_statement)
+        .layer(Extension(options.clone()));
     Router::new()
         .route("/v1/queries", post(queries::submit_query))
         .route("/v1/queries/{id}", get(queries::get_status).delete(queries::cancel_query))
@@ -72,9 +81,12 @@ fn create_router(service: Arc<dyn QueryService>, options: &ServerOptions) -> Rou
         .route("/v1/queries/{id}/profile", get(monitoring::get_profile))
         .route("/v1/explain", post(queries::explain_query))
         .route("/v1/overview", get(monitoring::get_overview))
+        .route("/v1/statement", post(trino::post_statement).head(trino::acknowledge_request))
         .layer(from_fn_with_state(service.clone(), queries::charge_body))
         .merge(ui::create_ui_router())
         .layer(from_fn_with_state(options.clone(), access::identify_user))
+        .route("/v1/info", get(trino::get_server_info))
+        .route("/v1/statement/{id}/{token}", token_routes)
         .route("/metrics", get(get_metrics))
         .layer(from_fn_with_state(options.clone(), access::refuse_web_pages))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))

@@ -16,13 +16,10 @@ use shoal_sql::{Query, Session, Statement};
 use super::access::User;
 use super::error::{ApiError, format_error};
 use super::results::{ResultFormat, stream_result};
-use super::{MAX_BODY_BYTES, Service};
+use super::{DATABASE, MAX_BODY_BYTES, Service};
 use crate::parsing::parse_script;
 use crate::request_body::run_with_charged_body;
 use crate::{QueryRequest, QueryService, ServerOptions};
-
-/// HTTP has no notion of a database. This is what `current_database()` returns.
-const DATABASE: &str = "shoal";
 
 const MAX_IDEMPOTENCY_KEY_BYTES: usize = 1024;
 

@@ -149,7 +149,7 @@ async fn encode_text(result: QueryResult, format: Format) -> Result<Chunks> {
     Ok(stream::iter([Ok(head.freeze())]).chain(chunks).chain(tail).boxed())
 }
 
-fn write_json_row(columns: &[ColumnEncoder], row: usize, output: &mut BytesMut) {
+pub(super) fn write_json_row(columns: &[ColumnEncoder], row: usize, output: &mut BytesMut) {
     output.put_slice(b",[");
     write_separated(columns, output, |column, output| column.write_json(row, output));
     output.put_u8(b']');

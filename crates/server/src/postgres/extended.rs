@@ -34,12 +34,12 @@ const MAX_STATEMENTS_PER_CONNECTION: usize = 10_000;
 
 pub(super) struct PreparedStatement {
     /// `None` for the empty query.
-    statement: Option<Arc<StoredStatement>>,
+    pub(super) statement: Option<Arc<StoredStatement>>,
     pub(super) purpose: Purpose,
     /// `None` where the client declared no type and none has been inferred yet. [`Type::UNKNOWN`]
     /// where the client is asked for text, which may also stand for JSON and so stays untyped.
     /// The client is also asked for text where [`Type::JSONB`] was inferred.
-    parameter_types: Vec<Option<Type>>,
+    pub(super) parameter_types: Vec<Option<Type>>,
     /// The descriptions by which the client may decode later executions.
     pub(super) descriptions: Descriptions,
     /// Whether a parameter occurs twice.
@@ -49,10 +49,19 @@ pub(super) struct PreparedStatement {
 
 impl Connection {
     pub(super) async fn prepare_statement(&mut self, parse: Parse) -> Result<(), Failure> {
-        let name = parse.name.unwrap_or_default();
+        self.add_statement(parse.name.unwrap_or_default(), parse.query, parse.type_oids).await?;
+        Ok(self.wire.write_message(ParseComplete::new())?)
+    }
+
+    pub(super) async fn add_statement(
+        &mut self,
+        name: String,
+        sql: String,
+        type_oids: Vec<u32>,
+    ) -> Result<(), Failure> {
         let (kind, limit) = (ErrorKind::DuplicateStatement, MAX_STATEMENTS_PER_CONNECTION);
         reserve_name(&mut self.statements, &name, "prepared statement", kind, limit)?;
-        let (statement, others) = self.parse_script(&parse.query).await?;
+        let (statement, others) = self.parse_script(&sql).await?;
         if !others.is_empty() {
             let message = "cannot insert multiple commands into a prepared statement";
             return Err(Error::new(ErrorKind::Syntax, message).into());
@@ -61,23 +70,21 @@ impl Connection {
             self.transaction.check_statement(statement.as_ref())?;
         }
         let mut parameter_types: Vec<_> =
-            parse.type_oids.into_iter().map(find_declared_type).collect::<Result<_>>()?;
+            type_oids.into_iter().map(find_declared_type).collect::<Result<_>>()?;
         let parameter_count = statement.as_ref().map_or(0, count_parameters);
         parameter_types.resize(parameter_count.max(parameter_types.len()), None);
         let query = statement.as_ref().and_then(Statement::get_query);
         let type_bytes = size_of_val(&parameter_types[..]);
         let prepared = PreparedStatement {
             has_repeats: query.is_some_and(Query::has_repeated_parameter),
-            purpose: Purpose::from_sql(&parse.query),
+            purpose: Purpose::from_sql(&sql),
             _permit: self.charge_entry("prepared statement", &name, type_bytes)?,
-            statement: statement
-                .map(|it| self.store_statement(&name, parse.query, it))
-                .transpose()?,
+            statement: statement.map(|it| self.store_statement(&name, sql, it)).transpose()?,
             parameter_types,
             descriptions: Descriptions::default(),
         };
         self.statements.insert(name, prepared);
-        Ok(self.wire.write_message(ParseComplete::new())?)
+        Ok(())
     }
 
     pub(super) async fn bind_portal(&mut self, bind: Bind) -> Result<(), Failure> {
@@ -185,7 +192,7 @@ impl Connection {
     }
 
     /// Gives every parameter of a prepared statement a type, and returns the statement's columns.
-    async fn infer_types(
+    pub(super) async fn infer_types(
         &mut self,
         name: &str,
         allows_ambiguous_types: bool,
@@ -235,7 +242,7 @@ impl Connection {
         Ok("DEALLOCATE")
     }
 
-    fn get_statement(&mut self, name: &str) -> Result<&mut PreparedStatement> {
+    pub(super) fn get_statement(&mut self, name: &str) -> Result<&mut PreparedStatement> {
         self.statements.get_mut(name).ok_or_else(|| {
             let message = format!("prepared statement {name:?} does not exist");
             Error::new(ErrorKind::UndefinedStatement, message)

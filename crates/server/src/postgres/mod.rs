@@ -13,6 +13,7 @@ mod extended;
 mod list_builder;
 mod parameters;
 mod portals;
+mod prepared_commands;
 mod rows;
 mod scram;
 mod startup;

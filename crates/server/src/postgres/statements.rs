@@ -51,6 +51,14 @@ impl Connection {
             Statement::Cursor(CursorCommand::Fetch { name, is_move: false, .. }) => {
                 (Vec::new(), Some(self.open_cursor(name).await?.schema))
             }
+            Statement::Execute { name, arguments } => {
+                let (statement, parameters) = self.resolve_execution(name, arguments).await?;
+                let types = parameters
+                    .iter()
+                    .map(|it| Some(it.data_type()).filter(|it| *it != DataType::Utf8));
+                let types = Vec::from_iter(types);
+                (Vec::new(), Box::pin(self.describe_statement(&statement, &types, true)).await?.1)
+            }
             Statement::Reattach(Reattach::Id(id)) => {
                 (Vec::new(), Some(self.wait_for_result(*id).await?.schema))
             }
@@ -85,6 +93,29 @@ impl Connection {
                 let rows = self.run_query(query, parameters).await?;
                 let row_count = self.copy_rows(rows, &options).await?;
                 return Ok(Outcome::Complete(format!("COPY {row_count}")));
+            }
+            Statement::Execute { name, arguments } => {
+                let (statement, parameters) = self.resolve_execution(&name, &arguments).await?;
+                return Box::pin(self.run_statement(statement, parameters)).await;
+            }
+            Statement::Prepare { name, sql, parameter_types } => {
+                self.run_prepare(name, sql, &parameter_types).await?;
+                "PREPARE"
+            }
+            Statement::DescribePrepared { .. } => {
+                let message = "DESCRIBE INPUT and DESCRIBE OUTPUT need Trino's protocol";
+                return Err(Error::new(ErrorKind::Unsupported, message).into());
+            }
+            Statement::Use { database, namespace } => {
+                let own_database = self.transaction.get_session().get_database();
+                if let Some(other) = database.filter(|name| name != own_database) {
+                    let message = format!(
+                        "catalog {other:?} is not this session's database {own_database:?}"
+                    );
+                    return Err(Error::new(ErrorKind::InvalidParameter, message).into());
+                }
+                self.transaction.change_settings(false, |it| it.use_namespace(Some(&namespace)))?;
+                "SET"
             }
             Statement::Cursor(command) => {
                 return self.run_cursor_command(command, parameters).await;
@@ -133,7 +164,10 @@ impl Connection {
                 self.portals.retain(|_, portal| portal.savepoint_count < number);
                 "ROLLBACK"
             }
-            Statement::Begin => {
+            Statement::Begin { isolation_level } => {
+                if let Some(level) = isolation_level {
+                    self.transaction.set_isolation_level(level)?;
+                }
                 self.transaction.status = TransactionStatus::Transaction;
                 "BEGIN"
             }
@@ -144,7 +178,9 @@ impl Connection {
             Statement::ChainTransaction { is_commit } => {
                 self.transaction.check_explicit("AND CHAIN")?;
                 let is_aborted = self.transaction.status == TransactionStatus::Error;
+                let level = self.transaction.get_session().show("transaction_isolation")?.value;
                 let tag = self.finish_transaction(is_commit && !is_aborted);
+                self.transaction.set_isolation_level(&level)?;
                 self.transaction.status = TransactionStatus::Transaction;
                 self.transaction.start_statement();
                 tag
@@ -241,7 +277,9 @@ impl Connection {
         };
         (self.tree_permit, self.parameter_permit) = (None, None);
         // The client needs the ID to reattach if this node dies before the result.
-        self.wire.write_notice(&format!("query_id={}", status.query_id))?;
+        if self.transaction.get_session().accepts_notices() {
+            self.wire.write_notice(&format!("query_id={}", status.query_id))?;
+        }
         Ok(status.query_id)
     }
 

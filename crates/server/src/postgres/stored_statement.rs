@@ -32,7 +32,7 @@ pub(super) enum RowSource {
 impl RowSource {
     pub(super) fn new(statement: &Statement) -> Self {
         match statement {
-            Statement::Query(_) => Self::Query,
+            Statement::Query(_) | Statement::Execute { .. } => Self::Query,
             Statement::Reattach(_) => Self::Reattach,
             Statement::Explain { .. } => Self::Explain,
             Statement::Show { .. } => Self::Show,

@@ -1,13 +1,13 @@
 //! The transaction status of a connection, and its effect on settings.
 //!
 //! Nothing is written, so settings are all that a transaction can commit or roll back. Each query
-//! pins its own snapshots, which is PostgreSQL's `READ COMMITTED`.
+//! pins its own snapshots, except under `REPEATABLE READ`, where the first to read a table pins it.
 
 use std::time::SystemTime;
 
 use pgwire::messages::response::TransactionStatus;
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_sql::{Session, StartTimes, Statement};
+use shoal_sql::{PinnedObjects, Session, StartTimes, Statement};
 
 use crate::Permit;
 use crate::request_memory::SessionMemory;
@@ -23,6 +23,8 @@ pub(super) struct Transaction {
     has_unreported_changes: bool,
     /// When the current transaction, explicit or implicit, ran its first statement.
     started_at: Option<SystemTime>,
+    /// What the transaction has read under `REPEATABLE READ`. No savepoint undoes that.
+    pinned_objects: Option<PinnedObjects>,
     /// From the oldest to the newest.
     savepoints: Vec<Savepoint>,
     /// The number of savepoints that the session has ever created.
@@ -59,6 +61,7 @@ impl Transaction {
             outcomes: None,
             has_unreported_changes: true,
             started_at: None,
+            pinned_objects: None,
             savepoints: Vec::new(),
             savepoint_count: 0,
             memory,
@@ -70,6 +73,14 @@ impl Transaction {
         let statement = SystemTime::now();
         let transaction = *self.started_at.get_or_insert(statement);
         self.session.set_start_times(Some(StartTimes { transaction, statement }));
+        if self.session.is_repeatable_read() && self.status != TransactionStatus::Idle {
+            self.pinned_objects.get_or_insert_default();
+        }
+        self.session.set_pinned_objects(self.pinned_objects.clone());
+    }
+
+    pub(super) fn set_isolation_level(&mut self, level: &str) -> Result<()> {
+        self.change_settings(true, |session| session.set("transaction_isolation", level))
     }
 
     pub(super) fn get_savepoint_count(&self) -> u64 {
@@ -188,12 +199,13 @@ impl Transaction {
 
     pub(super) fn finish(&mut self, is_commit: bool) {
         self.status = TransactionStatus::Idle;
-        (self.started_at, self.savepoints) = (None, Vec::new());
+        (self.started_at, self.pinned_objects, self.savepoints) = (None, None, Vec::new());
         if let Some(outcomes) = self.outcomes.take() {
             self.session = if is_commit { outcomes.on_commit } else { outcomes.on_rollback };
             self.has_unreported_changes = true;
         }
         self.session.set_start_times(None);
+        self.session.set_pinned_objects(None);
     }
 }
 

@@ -12,15 +12,16 @@ use shoal_traversal::Visit;
 use super::fixed_text::{check_padding, get_fixed_length, pad_result_columns};
 use super::take_expr;
 use super::{fold_identifier, fold_object_name, get_item_name};
+use crate::dialects::Dialect;
 
-const CATALOG_NAMESPACES: [&str; 2] = ["pg_catalog", "information_schema"];
 const CATALOG_PREFIX: &str = "pg_";
 const CATALOG_TYPES: [&str; 6] =
     ["oid", "regclass", "regnamespace", "regproc", "regrole", "regtype"];
 
 /// Returns whether `tree` names a system table, or has a catalog function or type and no table.
-pub(super) fn is_catalog_query(tree: &ast::Query) -> bool {
-    let mut finder = Finder::default();
+/// Trino's `information_schema` has other columns, and is planned like any table.
+pub(super) fn is_catalog_query(tree: &ast::Query, dialect: Dialect) -> bool {
+    let mut finder = Finder { is_trino: dialect == Dialect::Trino, ..Finder::default() };
     tree.visit(&mut finder).is_break() || finder.has_catalog_expression && !finder.has_table
 }
 
@@ -53,6 +54,7 @@ pub(super) fn adapt_fixed_text(tree: &mut ast::Query) -> Result<()> {
 /// Breaks at the first system table.
 #[derive(Default)]
 struct Finder {
+    is_trino: bool,
     common_tables: Vec<String>,
     has_table: bool,
     has_catalog_expression: bool,
@@ -76,7 +78,10 @@ impl Visitor for Finder {
             [table] if self.common_tables.contains(table) => {}
             // pg_catalog is the first namespace of every search path.
             [table] if table.starts_with(CATALOG_PREFIX) => return ControlFlow::Break(()),
-            [.., namespace, _] if CATALOG_NAMESPACES.contains(&namespace.as_str()) => {
+            [.., namespace, _]
+                if namespace == "pg_catalog"
+                    || namespace == "information_schema" && !self.is_trino =>
+            {
                 return ControlFlow::Break(());
             }
             _ => self.has_table = true,

@@ -63,11 +63,14 @@ pub(super) fn convert_statement(
         },
         Parsed::ShowVariable { variable } => {
             let name = join_setting_name(variable.iter().map(fold_identifier).collect());
+            if dialect == Dialect::Trino && variable.first().is_some_and(is_trino_listing) {
+                let command = format!("SHOW {}", variable[0].value.to_uppercase());
+                return Err(create_unsupported_error(&format!("this {command} statement")));
+            }
             Statement::Show { name: (name != "all").then_some(name) }
         }
         Parsed::StartTransaction { modes, statements, .. } if statements.is_empty() => {
-            check_isolation_level(&modes)?;
-            Statement::Begin
+            Statement::Begin { isolation_level: find_isolation_level(&modes)? }
         }
         Parsed::Commit { chain: false, .. } => Statement::Commit,
         Parsed::Rollback { chain: false, savepoint: None } => Statement::Rollback,
@@ -98,18 +101,29 @@ pub(super) fn convert_statement(
     })
 }
 
+fn is_trino_listing(word: &ast::Ident) -> bool {
+    ["create", "current", "grants", "role", "roles", "session", "stats"]
+        .contains(&&*fold_identifier(word))
+}
+
 /// PostgreSQL ignores the rest of a longer identifier.
 fn fold_savepoint_name(name: &ast::Ident) -> String {
     let name = fold_identifier(name);
     name[..name.floor_char_boundary(MAX_IDENTIFIER_BYTES)].to_owned()
 }
 
-/// A plan is printed only as text.
+/// A plan is printed only as text. `TYPE` is Trino's option.
 fn check_explain_format(options: &[ast::UtilityOption]) -> Result<()> {
-    for option in options.iter().filter(|option| fold_identifier(&option.name) == "format") {
-        let format = option.arg.as_ref().map(format_value).transpose()?.unwrap_or_default();
-        if format != "text" {
-            return Err(create_unsupported_error(&format!("EXPLAIN with FORMAT {format}")));
+    for option in options {
+        let name = fold_identifier(&option.name).to_uppercase();
+        let supported: &[_] = match name.as_str() {
+            "FORMAT" => &["text"],
+            "TYPE" => &["distributed", "logical"],
+            _ => continue,
+        };
+        let value = option.arg.as_ref().map(format_value).transpose()?.unwrap_or_default();
+        if !supported.contains(&value.as_str()) {
+            return Err(create_unsupported_error(&format!("EXPLAIN with {name} {value}")));
         }
     }
     Ok(())
@@ -123,13 +137,15 @@ fn is_option_enabled(options: &[ast::UtilityOption], name: &str) -> bool {
     })
 }
 
-/// Each statement pins its own snapshots, which is `READ COMMITTED` and no more.
-fn check_isolation_level(modes: &[TransactionMode]) -> Result<()> {
-    use TransactionIsolationLevel::{ReadCommitted, ReadUncommitted};
-    modes.iter().try_for_each(|mode| match mode {
-        TransactionMode::IsolationLevel(ReadCommitted | ReadUncommitted)
-        | TransactionMode::AccessMode(_) => Ok(()),
+/// Tables are pinned one by one, which is not `SERIALIZABLE`.
+fn find_isolation_level(modes: &[TransactionMode]) -> Result<Option<&'static str>> {
+    use TransactionIsolationLevel::{ReadCommitted, ReadUncommitted, RepeatableRead};
+    modes.iter().try_fold(None, |level, mode| match mode {
+        TransactionMode::IsolationLevel(ReadCommitted) => Ok(Some("read committed")),
+        TransactionMode::IsolationLevel(ReadUncommitted) => Ok(Some("read uncommitted")),
+        TransactionMode::IsolationLevel(RepeatableRead) => Ok(Some("repeatable read")),
         TransactionMode::IsolationLevel(_) => Err(create_unsupported_error(&mode.to_string())),
+        TransactionMode::AccessMode(_) => Ok(level),
     })
 }
 
@@ -158,16 +174,23 @@ pub(super) fn parse_set_schema(tokens: &[TokenWithSpan]) -> Option<Statement> {
 fn convert_set(set: Set) -> Result<Statement> {
     let (name, values, is_local) = match set {
         Set::SingleAssignment { scope, variable, values, .. } => {
-            let is_local = scope == Some(ContextModifier::Local);
-            (join_setting_name(fold_object_name(&variable)), values, is_local)
+            let name = join_setting_name(fold_object_name(&variable));
+            let is_local = scope == Some(ContextModifier::Local) || name == "transaction_isolation";
+            (name, values, is_local)
         }
         Set::SetTimeZone { local, value } => ("timezone".to_owned(), vec![value], local),
         Set::SetNames { charset_name, .. } => {
             ("client_encoding".to_owned(), vec![Expr::Identifier(charset_name)], false)
         }
-        Set::SetTransaction { modes, snapshot: None, .. } => {
-            check_isolation_level(&modes)?;
-            return Ok(Statement::NoOp { tag: "SET" });
+        Set::SetTransaction { modes, snapshot: None, session } => {
+            let name =
+                if session { "default_transaction_isolation" } else { "transaction_isolation" };
+            return Ok(match find_isolation_level(&modes)? {
+                Some(level) => {
+                    Statement::Set { name: name.into(), value: level.into(), is_local: !session }
+                }
+                None => Statement::NoOp { tag: "SET" },
+            });
         }
         _ => return Err(create_unsupported_error("this form of SET")),
     };

@@ -1,4 +1,4 @@
-//! `COPY (<query>) TO STDOUT`, with its options in parentheses or in PostgreSQL's older syntax.
+//! `COPY … TO STDOUT`, with its options in parentheses or in PostgreSQL's older syntax.
 
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use shoal_core::{Error, ErrorKind, Result};
@@ -20,15 +20,40 @@ pub(super) fn parse_copy(
     }
     let Some(target_index) = tokens.windows(2).rposition(is_target) else { return Ok(None) };
     limits::check_bracket_depth(tokens)?;
-    if let [open, source @ .., close] = &tokens[1..target_index]
-        && (&open.token, &close.token) == (&Token::LParen, &Token::RParen)
-        && source.first().is_some_and(|first| !is_word(&first.token, "copy"))
-        && let Statement::Query(query) = parse_statement(source, text, dialect)?
+    if let Some(source) = convert_source(&tokens[1..target_index])
+        && let Statement::Query(query) = parse_statement(&source, text, dialect)?
     {
         let options = parse_options(&tokens[target_index + 2..])?;
         return Ok(Some(Statement::Copy { query, options }));
     }
-    Err(create_unsupported_error("COPY of anything but a query in parentheses"))
+    Err(create_unsupported_error("COPY of anything but a table or a query in parentheses"))
+}
+
+/// Returns the query in `(<query>)`, or the one that reads `<table> [(<columns>)]`.
+fn convert_source(tokens: &[TokenWithSpan]) -> Option<Vec<TokenWithSpan>> {
+    let (name, rest) =
+        tokens.split_at(tokens.iter().take_while(|it| it.token != Token::LParen).count());
+    let enclosed = match rest {
+        [] => None,
+        [_, enclosed @ .., close] if close.token == Token::RParen => Some(enclosed),
+        _ => return None,
+    };
+    if name.is_empty() {
+        let is_command = |it: &TokenWithSpan| {
+            ["copy", "prepare", "execute"].iter().any(|word| is_word(&it.token, word))
+        };
+        return enclosed
+            .filter(|it| it.first().is_some_and(|first| !is_command(first)))
+            .map(Vec::from);
+    }
+    let is_word_list = |tokens: &[TokenWithSpan], separator| {
+        let mut items = tokens.split(|it| it.token == separator);
+        items.all(|item| matches!(item, [TokenWithSpan { token: Token::Word(_), .. }]))
+    };
+    let locate = |token| [TokenWithSpan::new(token, name[0].span)];
+    let [select, from] = ["SELECT", "FROM"].map(|word| locate(Token::make_keyword(word)));
+    (is_word_list(name, Token::Period) && enclosed.is_none_or(|it| is_word_list(it, Token::Comma)))
+        .then(|| [&select, enclosed.unwrap_or(&locate(Token::Mul)), &from, name].concat())
 }
 
 fn is_word(token: &Token, expected: &str) -> bool {

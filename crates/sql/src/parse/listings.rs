@@ -13,39 +13,63 @@ use super::{
 use crate::Statement;
 use crate::dialects::Dialect;
 
-const COLUMN_TYPE: &str = "format_type(atttypid, atttypmod)";
-
 /// Returns `None` for any other statement.
-pub(super) fn parse_listing(tokens: &[TokenWithSpan], text: &str) -> Result<Option<Statement>> {
+pub(super) fn parse_listing(
+    tokens: &[TokenWithSpan],
+    text: &str,
+    dialect: Dialect,
+) -> Result<Option<Statement>> {
     if !matches!(get_keyword(&tokens[0].token), Keyword::SHOW | Keyword::DESCRIBE | Keyword::DESC) {
         return Ok(None);
     }
     let mut parser = create_parser(tokens.to_vec(), Dialect::Postgres);
-    let Some(sql) = translate_listing(&mut parser).map_err(convert_parser_error)? else {
-        return Ok(None);
-    };
+    let listing = translate_listing(&mut parser, dialect == Dialect::Trino);
+    let Some(sql) = listing.map_err(convert_parser_error)? else { return Ok(None) };
     parser.expect_token(&Token::EOF).map_err(convert_parser_error)?;
-    let tree = Parser::new(&DIALECT).try_with_sql(&sql).and_then(|mut it| it.parse_query());
-    Ok(Some(Statement::Query(create_query(
+    create_catalog_query(&sql, text).map(Some)
+}
+
+/// Returns the query `sql`, which is in PostgreSQL's dialect, for a client that wrote `text`.
+pub(super) fn create_catalog_query(sql: &str, text: &str) -> Result<Statement> {
+    let tree = Parser::new(&DIALECT).try_with_sql(sql).and_then(|mut it| it.parse_query());
+    Ok(Statement::Query(create_query(
         tree.map_err(convert_parser_error)?,
         text,
         Dialect::Postgres,
-    )?)))
+    )?))
 }
 
-fn translate_listing(parser: &mut Parser) -> Result<Option<String>, ParserError> {
+fn translate_listing(parser: &mut Parser, is_trino: bool) -> Result<Option<String>, ParserError> {
     use Keyword::{
-        CATALOGS, COLUMNS, CREATE, DESC, DESCRIBE, FROM, IN, SCHEMAS, SHOW, TABLE, TABLES,
+        CATALOGS, COLUMNS, CREATE, DESC, DESCRIBE, FROM, IN, SCHEMAS, SHOW, TABLE, TABLES, VIEW,
+    };
+    let column_type = match is_trino {
+        true => "pg_trino_type(attrelid, attnum)",
+        false => "format_type(atttypid, atttypmod)",
     };
     Ok(Some(if parser.parse_keywords(&[SHOW, CATALOGS]) {
-        let filter = parse_pattern(parser, "datname")?;
-        format!(r#"SELECT datname AS "Catalog" FROM pg_database WHERE {filter}"#)
+        let filter = parse_pattern(parser, "name")?;
+        format!(
+            r#"SELECT name AS "Catalog"
+            FROM (SELECT datname AS name FROM pg_database UNION SELECT 'system' WHERE {is_trino}) c
+            WHERE {filter} ORDER BY 1"#
+        )
     } else if parser.parse_keywords(&[SHOW, SCHEMAS]) {
+        // Every catalog but Trino's `system` is the lake.
+        let source = match parser.parse_one_of_keywords(&[FROM, IN]) {
+            Some(_) if parse_name(parser, is_trino)? == "'system'" && is_trino => {
+                "(VALUES ('jdbc'), ('metadata')) s (nspname)"
+            }
+            _ => "pg_namespace",
+        };
         let filter = parse_pattern(parser, "nspname")?;
-        format!(r#"SELECT nspname AS "Schema" FROM pg_namespace WHERE {filter} ORDER BY 1"#)
+        format!(
+            r#"SELECT nspname AS "Schema" FROM {source}, pg_database
+            WHERE {filter} AND NOT ({is_trino} AND nspname = 'pg_catalog') ORDER BY 1"#
+        )
     } else if parser.parse_keywords(&[SHOW, TABLES]) {
         let scope = match parser.parse_one_of_keywords(&[FROM, IN]) {
-            Some(_) => format!("n.oid = {}::regnamespace", parse_name(parser)?),
+            Some(_) => format!("n.oid = {}::regnamespace", parse_name(parser, is_trino)?),
             None => "nspname = ANY (current_schemas(false))".to_owned(),
         };
         let filter = parse_pattern(parser, "relname")?;
@@ -58,19 +82,26 @@ fn translate_listing(parser: &mut Parser) -> Result<Option<String>, ParserError>
         || parser.parse_keywords(&[SHOW, COLUMNS, IN])
         || parser.parse_one_of_keywords(&[DESCRIBE, DESC]).is_some()
     {
-        let (table, filter) = (parse_name(parser)?, parse_pattern(parser, "attname")?);
+        let (table, filter) = (parse_name(parser, is_trino)?, parse_pattern(parser, "attname")?);
         format!(
-            r#"SELECT attname AS "Column", {COLUMN_TYPE} AS "Type", '' AS "Extra", '' AS "Comment"
+            r#"SELECT attname AS "Column", {column_type} AS "Type", '' AS "Extra",
+                coalesce(col_description(attrelid, attnum), '') AS "Comment"
             FROM pg_attribute WHERE attrelid = {table}::regclass AND {filter} ORDER BY attnum"#
         )
     } else if parser.parse_keywords(&[SHOW, CREATE, TABLE]) {
-        let table = parse_name(parser)?;
+        let table = parse_name(parser, is_trino)?;
         format!(
             r#"SELECT 'CREATE TABLE ' || {table} || ' (' || string_agg(
-                    E'\n   ' || quote_ident(attname) || ' ' || {COLUMN_TYPE}
+                    E'\n   ' || quote_ident(attname) || ' ' || {column_type}
                         || CASE WHEN attnotnull THEN ' NOT NULL' ELSE '' END,
                     ',' ORDER BY attnum) || E'\n)' AS "Create Table"
             FROM pg_attribute WHERE attrelid = {table}::regclass"#
+        )
+    } else if parser.parse_keywords(&[SHOW, CREATE, VIEW]) {
+        let view = parse_name(parser, is_trino)?;
+        format!(
+            r#"SELECT 'CREATE VIEW ' || {view} || E' AS\n' || pg_get_viewdef(oid) AS "Create View"
+            FROM pg_class WHERE oid = {view}::regclass AND relkind = 'v'"#
         )
     } else {
         return Ok(None);
@@ -78,9 +109,10 @@ fn translate_listing(parser: &mut Parser) -> Result<Option<String>, ParserError>
 }
 
 /// Parses a qualified name, and returns a string literal that holds it.
-fn parse_name(parser: &mut Parser) -> Result<String, ParserError> {
-    let parts = fold_object_name(&parser.parse_object_name(false)?);
-    Ok(quote_literal(&parts.iter().map(|part| quote_identifier(part)).join(".")))
+fn parse_name(parser: &mut Parser, is_trino: bool) -> Result<String, ParserError> {
+    let parts = fold_object_name(&parser.parse_object_name(false)?).into_iter();
+    let parts = parts.map(|part| if is_trino { part.to_lowercase() } else { part });
+    Ok(quote_literal(&parts.map(|part| quote_identifier(&part)).join(".")))
 }
 
 /// Parses `[LIKE <pattern> [ESCAPE <character>]]`, and returns it as a condition on `column`.
@@ -92,6 +124,6 @@ fn parse_pattern(parser: &mut Parser, column: &str) -> Result<String, ParserErro
     Ok(format!("{column} LIKE {} ESCAPE {}", quote_literal(&pattern), quote_literal(&escape)))
 }
 
-fn quote_literal(text: &str) -> String {
+pub(super) fn quote_literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }

@@ -74,8 +74,13 @@ pub(crate) fn parse_table_mention(factor: &TableFactor) -> Result<Option<TableMe
             return Err(Error::new(ErrorKind::Syntax, format!("{name} has too many dotted names")));
         }
     };
-    let [database, namespace] =
-        [reference.catalog(), reference.schema()].map(|it| it.map(str::to_owned));
+    let [database, namespace] = match [reference.catalog(), reference.schema()] {
+        // Trino's catalog `system` is part of every database.
+        [Some("system"), Some(name @ ("jdbc" | "metadata"))] => {
+            [None, Some(format!("system.{name}"))]
+        }
+        names => names.map(|it| it.map(str::to_owned)),
+    };
     let name = reference.table().to_owned();
     if let Some(clause) = &mut version {
         let (kind, operand) = match clause {

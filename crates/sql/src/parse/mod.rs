@@ -18,12 +18,14 @@ mod long_lists;
 mod mentions;
 mod outer_clauses;
 mod parser_steps;
+mod prepared;
 mod statement;
 mod subqueries;
 mod time_travel;
 mod tokens;
 mod tree_size;
 mod trino;
+mod trino_commands;
 mod views;
 mod windows;
 
@@ -44,6 +46,7 @@ pub(crate) use self::long_lists::get_packed_list;
 pub(crate) use self::mentions::{
     TableMention, VersionClause, collect_mentions, parse_table_mention,
 };
+pub use self::prepared::substitute_parameters;
 use self::statement::ParsedQuery;
 pub use self::statement::{CopyFormat, CopyOptions, CursorCommand, Query, Reattach, Statement};
 pub(crate) use self::time_travel::states_zone;
@@ -119,6 +122,12 @@ fn parse_statement(tokens: &[TokenWithSpan], text: &str, dialect: Dialect) -> Re
     if let Some(copy) = copy::parse_copy(tokens, text, dialect)? {
         return Ok(copy);
     }
+    if let Some(command) = prepared::parse_prepared_command(tokens, text, dialect)? {
+        return Ok(command);
+    }
+    if let Some(command) = trino_commands::parse_trino_command(tokens, text, dialect)? {
+        return Ok(command);
+    }
     commands::refuse_writing_keyword(&tokens[0].token)?;
     if let Some(fetch) = cursors::parse_fetch(tokens) {
         return fetch;
@@ -126,7 +135,7 @@ fn parse_statement(tokens: &[TokenWithSpan], text: &str, dialect: Dialect) -> Re
     if let Some(set) = commands::parse_set_schema(tokens) {
         return Ok(set);
     }
-    if let Some(listing) = listings::parse_listing(tokens, text)? {
+    if let Some(listing) = listings::parse_listing(tokens, text, dialect)? {
         return Ok(listing);
     }
     commands::convert_statement(parse_tree(tokens, dialect)?, text, dialect)
@@ -170,7 +179,7 @@ fn create_query(mut tree: Box<ast::Query>, text: &str, dialect: Dialect) -> Resu
         if dialect == Dialect::Postgres {
             outer_clauses::merge_outer_clauses(&mut tree);
         }
-        let is_catalog_query = catalog_queries::is_catalog_query(&tree);
+        let is_catalog_query = catalog_queries::is_catalog_query(&tree, dialect);
         let tables = match is_catalog_query {
             true => catalog_queries::adapt_fixed_text(&mut tree).map(|()| Vec::new())?,
             false => collect_mentions(&tree)?,

@@ -23,7 +23,7 @@ pub enum Statement {
         /// Whether the client asked for more detail.
         verbose: bool,
     },
-    /// `COPY (<query>) TO STDOUT`.
+    /// `COPY <table> TO STDOUT` or `COPY (<query>) TO STDOUT`.
     Copy {
         /// The query whose rows are sent.
         query: Query,
@@ -58,8 +58,18 @@ pub enum Statement {
         /// The setting, or `None` for `SHOW ALL`.
         name: Option<String>,
     },
+    /// `USE [<database>.]<namespace>`, for [`Session::use_namespace`](crate::Session::use_namespace).
+    Use {
+        /// What Trino calls the catalog.
+        database: Option<String>,
+        /// The namespace of unqualified names.
+        namespace: String,
+    },
     /// `BEGIN` or `START TRANSACTION`.
-    Begin,
+    Begin {
+        /// The transaction's value of `transaction_isolation`, if it states one.
+        isolation_level: Option<&'static str>,
+    },
     /// `COMMIT` or `END`.
     Commit,
     /// `ROLLBACK` or `ABORT`.
@@ -83,6 +93,29 @@ pub enum Statement {
     RollbackToSavepoint {
         /// The savepoint to return to.
         name: String,
+    },
+    /// `PREPARE`.
+    Prepare {
+        /// The new prepared statement.
+        name: String,
+        /// Its text. In Trino's dialect it has not been parsed.
+        sql: String,
+        /// The names of the types of its first parameters.
+        parameter_types: Vec<String>,
+    },
+    /// `EXECUTE`.
+    Execute {
+        /// The prepared statement.
+        name: String,
+        /// The text of each parameter's expression.
+        arguments: Vec<String>,
+    },
+    /// Trino's `DESCRIBE INPUT` or `DESCRIBE OUTPUT`.
+    DescribePrepared {
+        /// The prepared statement.
+        name: String,
+        /// Whether its parameters are described, and not its columns.
+        is_input: bool,
     },
     /// `DEALLOCATE`.
     Deallocate {

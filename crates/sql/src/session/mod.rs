@@ -1,6 +1,8 @@
 //! The state of one client connection that affects its queries.
 
+mod pinned_objects;
 mod settings;
+mod trino_properties;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
@@ -8,6 +10,7 @@ use std::time::{Duration, SystemTime};
 use shoal_core::{Error, ErrorKind, Grants, Result, WorkloadClass};
 pub use shoal_functions::time_zone::TimeZone;
 
+pub use self::pinned_objects::PinnedObjects;
 use self::settings::{DEFINITIONS, find_definition, parse_name_list, parse_timeout};
 use crate::{Dialect, Query};
 
@@ -46,6 +49,7 @@ pub struct Session {
     defaults: BTreeMap<&'static str, String>,
     overrides: BTreeMap<&'static str, String>,
     start_times: Option<StartTimes>,
+    pinned_objects: Option<PinnedObjects>,
     /// The namespaces of the search path that do not exist. Without a listing, that is the user's.
     missing_namespaces: Result<BTreeSet<String>>,
 }
@@ -59,9 +63,18 @@ impl Session {
             defaults.insert("shoal.workload_class", user.clone());
         }
         let (database, grants) = (database.into(), Grants::default());
-        let (overrides, start_times) = Default::default();
+        let (overrides, start_times, pinned_objects) = Default::default();
         let missing_namespaces = Ok(BTreeSet::from([user.clone()]));
-        Self { user, database, grants, defaults, overrides, start_times, missing_namespaces }
+        Self {
+            user,
+            database,
+            grants,
+            defaults,
+            overrides,
+            start_times,
+            pinned_objects,
+            missing_namespaces,
+        }
     }
 
     /// Fixes the clock of the following statements. With `None`, each reads the clock for itself.
@@ -75,6 +88,32 @@ impl Session {
             let now = SystemTime::now();
             StartTimes { transaction: now, statement: now }
         })
+    }
+
+    /// Makes the following statements share `pinned_objects`. With `None`, each pins its own.
+    pub fn set_pinned_objects(&mut self, pinned_objects: Option<PinnedObjects>) {
+        self.pinned_objects = pinned_objects;
+    }
+
+    /// Returns the value of [`Self::set_pinned_objects`].
+    pub fn get_pinned_objects(&self) -> Option<&PinnedObjects> {
+        self.pinned_objects.as_ref()
+    }
+
+    /// Returns whether `transaction_isolation` is `repeatable read`.
+    pub fn is_repeatable_read(&self) -> bool {
+        self.get_value("transaction_isolation") == "repeatable read"
+    }
+
+    /// Returns whether `client_min_messages` lets notices through.
+    pub fn accepts_notices(&self) -> bool {
+        !matches!(self.get_value("client_min_messages"), "warning" | "error")
+    }
+
+    /// Makes `namespace` the whole search path.
+    pub fn use_namespace(&mut self, namespace: Option<&str>) -> Result<()> {
+        let quote = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
+        self.set("search_path", &namespace.map(quote).unwrap_or_default())
     }
 
     /// Makes `current_schema()` skip `missing_namespaces`, or fail with the error of their lookup.
@@ -108,10 +147,12 @@ impl Session {
         &self.database
     }
 
-    /// Changes a setting. `name` is case-insensitive.
+    /// Changes a setting, or in Trino's dialect a session property. `name` is case-insensitive.
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
-        let definition = find_definition(name)?;
-        self.overrides.insert(definition.name, definition.normalize_value(value)?);
+        if let Some(definition) = self.resolve_setting(name)? {
+            let value = trino_properties::convert_value(name, value)?;
+            self.overrides.insert(definition.name, definition.normalize_value(&value)?);
+        }
         Ok(())
     }
 
@@ -126,7 +167,9 @@ impl Session {
     /// Restores one setting, or all of them if `name` is `None`.
     pub fn reset(&mut self, name: Option<&str>) -> Result<()> {
         match name {
-            Some(name) => drop(self.overrides.remove(find_definition(name)?.name)),
+            Some(name) => {
+                drop(self.resolve_setting(name)?.map(|it| self.overrides.remove(it.name)))
+            }
             None => self.overrides.clear(),
         }
         Ok(())
@@ -140,6 +183,13 @@ impl Session {
     /// Returns every setting.
     pub fn show_all(&self) -> Vec<Setting> {
         DEFINITIONS.iter().map(|definition| self.get_setting(definition)).collect()
+    }
+
+    /// Returns the settings that mean something to a client of Trino's protocol.
+    pub fn show_properties(&self) -> Vec<Setting> {
+        let mut settings = self.show_all();
+        settings.retain(|it| it.name.starts_with("shoal.") || it.name == "statement_timeout");
+        settings
     }
 
     /// Returns the settings that differ from the built-in defaults, for the ledger.
@@ -201,8 +251,20 @@ impl Session {
     pub(crate) fn get_value(&self, name: &'static str) -> &str {
         match self.overrides.get(name).or(self.defaults.get(name)) {
             Some(value) => value,
+            None if name == "transaction_isolation" => {
+                self.get_value("default_transaction_isolation")
+            }
             None => find_definition(name).map_or("", |definition| definition.default),
         }
+    }
+
+    /// Returns `None` for a property that has no effect.
+    fn resolve_setting(&self, name: &str) -> Result<Option<&'static settings::Definition>> {
+        let name = match self.get_dialect() {
+            Dialect::Trino => trino_properties::find_setting_name(name),
+            _ => Some(name),
+        };
+        name.map(find_definition).transpose()
     }
 
     fn get_setting(&self, definition: &settings::Definition) -> Setting {

@@ -14,7 +14,7 @@ const MAX_VALUE_BYTES: usize = 64 << 10;
 const MAX_TIMEOUT_MILLIS: f64 = i32::MAX as f64;
 const TIMEOUT_UNITS: [(&str, u128); 5] =
     [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1_000), ("ms", 1)];
-const ISOLATION_LEVELS: &[&str] = &["read committed", "read uncommitted"];
+const ISOLATION_LEVELS: &[&str] = &["read committed", "read uncommitted", "repeatable read"];
 const MESSAGE_LEVELS: &[&str] =
     &["debug5", "debug4", "debug3", "debug2", "debug1", "log", "notice", "warning", "error"];
 

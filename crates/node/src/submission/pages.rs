@@ -1,0 +1,122 @@
+//! Serves a saved result in pages, whose boundaries follow from its manifest alone.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use sha2::{Digest, Sha256};
+use shoal_cluster::PeerSecret;
+use shoal_core::{Error, ErrorKind, QueryId, Result};
+use shoal_ledger::{Outcome, SavedResult};
+use shoal_server::{PageOutcome, PollingService};
+use tokio::sync::OnceCell;
+use tokio::time::timeout;
+
+use crate::submission::results::estimate_transfer_bytes;
+use crate::submission::service::NodeService;
+
+/// A page has whole files, up to this size of their Arrow streams. It has at least one.
+const MAX_PAGE_BYTES: u64 = 5 << 20;
+
+/// Derives from the ledger and the peer secret, so that neither alone gives it away.
+pub(crate) struct TokenKey {
+    peer_secret: Option<PeerSecret>,
+    key: OnceCell<[u8; 32]>,
+}
+
+impl TokenKey {
+    pub(crate) fn new(peer_secret: Option<PeerSecret>) -> Self {
+        Self { peer_secret, key: OnceCell::new() }
+    }
+}
+
+#[async_trait]
+impl PollingService for NodeService {
+    fn allocate_query_id(&self) -> (QueryId, Duration) {
+        (self.create_query_id(), self.result_retention)
+    }
+
+    fn get_cluster_time(&self) -> Duration {
+        Duration::from_micros(self.ledger.get_store_time().0)
+    }
+
+    async fn get_token_key(&self) -> Result<[u8; 32]> {
+        let derive_key = || async {
+            let stored_key = self.ledger.get_or_create_token_key(rand::random()).await?;
+            let mut hash = Sha256::new().chain_update(stored_key);
+            if let Some(secret) = &self.token_key.peer_secret {
+                hash.update(secret.derive_key("shoal tokens"));
+            }
+            Ok(hash.finalize().into())
+        };
+        self.token_key.key.get_or_try_init(derive_key).await.copied()
+    }
+
+    async fn save_statement(&self, query_id: QueryId, statement: Bytes) -> Result<()> {
+        self.ledger.write_statement(query_id, &statement).await
+    }
+
+    async fn load_statement(&self, query_id: QueryId) -> Result<Bytes> {
+        self.ledger.read_statement(query_id).await
+    }
+
+    async fn wait_for_page(
+        &self,
+        user: &str,
+        query_id: QueryId,
+        part_index: usize,
+        max_wait: Duration,
+    ) -> Result<PageOutcome> {
+        self.control.fail_when_isolated(self.open_page(user, query_id, part_index, max_wait)).await
+    }
+}
+
+impl NodeService {
+    async fn open_page(
+        &self,
+        user: &str,
+        query_id: QueryId,
+        part_index: usize,
+        max_wait: Duration,
+    ) -> Result<PageOutcome> {
+        self.owners.check_owner(&self.forwarder, user, query_id).await?;
+        let Ok(manifest) = timeout(max_wait, self.forwarder.wait_for_outcome(query_id)).await
+        else {
+            return Ok(PageOutcome::Running);
+        };
+        let manifest = manifest?;
+        self.owners.check_grants(user, &manifest.header)?;
+        let (page, next_part_index) = match &manifest.outcome {
+            Outcome::Succeeded(result) => select_page(result, part_index),
+            Outcome::Failed(error) | Outcome::Cancelled(error) => {
+                return Ok(PageOutcome::Failed(error.clone()));
+            }
+        };
+        let permit = self.results.try_admit_transfer(user, estimate_transfer_bytes(&page));
+        let permit = permit.ok_or_else(|| {
+            let message =
+                format!("this node holds too many unread results to send another to user {user:?}");
+            Error::new(ErrorKind::TooManyConnections, message)
+        })?;
+        let rows = self.results.read_result(permit, page, &self.forwarder).await?;
+        Ok(PageOutcome::Rows { rows, next_part_index })
+    }
+}
+
+/// Returns the page that starts at the file `part_index`, and the first file of the next page.
+fn select_page(result: &SavedResult, part_index: usize) -> (SavedResult, Option<usize>) {
+    let (mut files, mut size_bytes) = (Vec::new(), 0);
+    for file in result.files.iter().skip(part_index) {
+        size_bytes += file.get_stream_bytes();
+        if size_bytes > MAX_PAGE_BYTES && !files.is_empty() {
+            break;
+        }
+        files.push(file.clone());
+    }
+    let next_part_index = Some(part_index + files.len()).filter(|it| *it < result.files.len());
+    let row_count = match result.files.is_empty() {
+        true => result.row_count,
+        false => files.iter().map(|file| file.row_count).sum(),
+    };
+    (SavedResult { row_count, files, inline: result.inline.clone() }, next_part_index)
+}

@@ -1,0 +1,203 @@
+//! The protocol's `QueryResults` document.
+
+use axum::http::{HeaderMap, HeaderValue, header};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures::TryStreamExt;
+use futures::stream::BoxStream;
+use serde::Serialize;
+use serde_json::Value;
+use shoal_core::{Error, Result};
+use shoal_sql::TimeZone;
+
+use super::columns::format_columns;
+use super::commands::Update;
+use super::errors::format_error;
+use super::tokens::{Token, TokenCipher};
+use crate::encoding::{Format, RowChunk, encode_rows};
+use crate::http::access::get_header;
+use crate::http::results::write_json_row;
+use crate::listener::Admission;
+use crate::users::report_failed_login;
+use crate::{PollingService, QueryResult, QueryService, ServerOptions};
+
+/// What one request tells the client.
+pub(super) enum Reply {
+    /// The client must poll again.
+    Pending,
+    Rows {
+        rows: EncodedRows,
+        is_last: bool,
+    },
+    Updated(Update),
+    Failed(Error),
+}
+
+/// A page is encoded whole before its first byte is sent, since some clients do not repeat a request
+/// whose response is truncated.
+pub(super) struct EncodedRows {
+    columns: Value,
+    /// Each row has a comma before it.
+    chunks: Vec<RowChunk>,
+    /// Holds the page's share of the node's memory.
+    source: BoxStream<'static, Result<RowChunk>>,
+}
+
+impl EncodedRows {
+    pub(super) async fn encode(rows: QueryResult, has_parametric_datetime: bool) -> Result<Self> {
+        let columns = format_columns(&rows.schema, has_parametric_datetime);
+        let formats = vec![Format::Trino { has_parametric_datetime }; rows.schema.fields().len()];
+        let mut source = encode_rows(rows, formats, TimeZone::UTC, write_json_row);
+        Ok(Self { columns, chunks: (&mut source).try_collect().await?, source })
+    }
+}
+
+/// A response's body, which stays charged until it has been sent.
+struct ChargedBody {
+    content: Vec<u8>,
+    _source: BoxStream<'static, Result<RowChunk>>,
+}
+
+impl AsRef<[u8]> for ChargedBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.content
+    }
+}
+
+/// All of the document but `data`.
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct Document<'a> {
+    id: &'a str,
+    info_uri: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    next_uri: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    columns: Option<&'a Value>,
+    stats: Statistics,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    error: Option<Value>,
+    warnings: [(); 0],
+    #[serde(skip_serializing_if = "Option::is_none")]
+    update_type: Option<&'a str>,
+}
+
+/// Clients require the counters, which the query's profile has instead.
+#[derive(Default, Serialize)]
+#[serde(rename_all = "camelCase")]
+struct Statistics {
+    state: &'static str,
+    queued: bool,
+    scheduled: bool,
+    nodes: u64,
+    total_splits: u64,
+    queued_splits: u64,
+    running_splits: u64,
+    completed_splits: u64,
+    cpu_time_millis: u64,
+    wall_time_millis: u64,
+    queued_time_millis: u64,
+    elapsed_time_millis: u64,
+    processed_rows: u64,
+    processed_bytes: u64,
+    peak_memory_bytes: u64,
+    spilled_bytes: u64,
+}
+
+/// Reads the token of one request, and writes its response.
+pub(super) struct Responder<'a> {
+    service: &'a dyn QueryService,
+    pub(super) polling: &'a dyn PollingService,
+    options: &'a ServerOptions,
+    cipher: TokenCipher,
+    /// The scheme and the authority by which the client reached this node.
+    base_url: String,
+}
+
+impl<'a> Responder<'a> {
+    pub(super) async fn new(
+        service: &'a dyn QueryService,
+        options: &'a ServerOptions,
+        headers: &HeaderMap,
+    ) -> Result<Self> {
+        let polling = service.get_polling_service()?;
+        let cipher = TokenCipher::new(&polling.get_token_key().await?);
+        // Each proxy appends its own value.
+        let get_first = |name| Some(get_header(headers, name)?.split(',').next()?.to_owned());
+        let has_tls =
+            options.tls.is_some() || get_first("x-forwarded-proto").is_some_and(|it| it == "https");
+        let host = get_first("x-forwarded-host").or_else(|| get_first("host")).unwrap_or_default();
+        let base_url = format!("{}://{host}", if has_tls { "https" } else { "http" });
+        Ok(Self { service, polling, options, cipher, base_url })
+    }
+
+    /// Authenticates a request by its token alone.
+    pub(super) fn open_token(&self, sealed_token: &str, admission: &Admission) -> Result<Token> {
+        let token = self.cipher.open_token(sealed_token, self.polling.get_cluster_time())?;
+        let users = self.options.users.load();
+        if !users.is_empty() && users.get_account_id(&token.user).is_none() {
+            return Err(report_failed_login(&token.user));
+        }
+        admission.check_user(&token.user)?;
+        Ok(token)
+    }
+
+    /// `token` is that of the next request, if `reply` has one.
+    pub(super) fn create_response(&self, token: Token, reply: Reply) -> Response {
+        let (id, base_url) = (token.query_id.to_string(), &self.base_url);
+        let state = match &reply {
+            Reply::Pending | Reply::Rows { is_last: false, .. } => "RUNNING",
+            Reply::Rows { .. } | Reply::Updated(_) => "FINISHED",
+            Reply::Failed(_) => "FAILED",
+        };
+        let next_uri = (state == "RUNNING").then(|| {
+            let sealed_token = self.cipher.seal_token(&token, self.polling.get_cluster_time());
+            format!("{base_url}/v1/statement/{id}/{sealed_token}")
+        });
+        let no_columns = Value::Array(Vec::new());
+        let mut document = Document {
+            id: &id,
+            info_uri: format!("{base_url}/#queries/{id}"),
+            next_uri,
+            columns: None,
+            stats: Statistics { state, scheduled: true, ..Statistics::default() },
+            error: None,
+            warnings: [],
+            update_type: None,
+        };
+        match &reply {
+            Reply::Pending => {}
+            Reply::Rows { rows, .. } => document.columns = Some(&rows.columns),
+            Reply::Updated(update) => {
+                (document.columns, document.update_type) = (Some(&no_columns), Some(update.name));
+            }
+            Reply::Failed(error) => document.error = Some(format_error(error)),
+        }
+        let content = serde_json::to_vec(&document).expect("the document has only string keys");
+        let (mut headers, body) = match reply {
+            Reply::Rows { rows, .. } => (HeaderMap::new(), append_rows(content, rows)),
+            Reply::Updated(update) => (update.headers, content.into()),
+            _ => (HeaderMap::new(), content.into()),
+        };
+        headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
+        // A load balancer gives the next connection to another node.
+        if token.failed_poll_count > 0 || !self.service.is_ready() {
+            headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
+        }
+        (headers, body).into_response()
+    }
+}
+
+/// Adds the member `data` to the JSON object `content`, unless there is no row.
+fn append_rows(mut content: Vec<u8>, EncodedRows { chunks, source, .. }: EncodedRows) -> Bytes {
+    if let Some((first, rest)) = chunks.split_first() {
+        content.reserve_exact(chunks.iter().map(|chunk| chunk.bytes.len()).sum::<usize>() + 16);
+        content.pop();
+        content.extend_from_slice(br#","data":["#);
+        content.extend_from_slice(&first.bytes[1..]);
+        rest.iter().for_each(|chunk| content.extend_from_slice(&chunk.bytes));
+        content.extend_from_slice(b"]}");
+    }
+    Bytes::from_owner(ChargedBody { content, _source: source })
+}

@@ -1,0 +1,53 @@
+//! What a protocol needs from the engine if any node may receive any request of a statement.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use shoal_core::{Error, QueryId, Result};
+
+use crate::QueryResult;
+
+/// The state of a query, as one poll finds it.
+pub enum PageOutcome {
+    /// The query has no outcome yet.
+    Running,
+    /// The saved error.
+    Failed(Error),
+    /// Consecutive saved rows. Every node returns the same ones for a `part_index`.
+    Rows {
+        /// The rows of the page.
+        rows: QueryResult,
+        /// The `part_index` of the next page, unless this is the last.
+        next_part_index: Option<usize>,
+    },
+}
+
+/// The state that all nodes share for Trino's protocol.
+#[async_trait]
+pub trait PollingService: Send + Sync {
+    /// Returns an ID for [`QueryRequest::query_id`](crate::QueryRequest::query_id), and for how
+    /// long the ledger is certain to remember a query that is accepted under it.
+    fn allocate_query_id(&self) -> (QueryId, Duration);
+
+    /// Returns the Unix time by the clock that all nodes follow.
+    fn get_cluster_time(&self) -> Duration;
+
+    /// Returns a key that all nodes have, and no client.
+    async fn get_token_key(&self) -> Result<[u8; 32]>;
+
+    /// Stores a statement that has not been submitted yet. It expires with `id`.
+    async fn save_statement(&self, id: QueryId, statement: Bytes) -> Result<()>;
+
+    /// Returns what [`Self::save_statement`] stored.
+    async fn load_statement(&self, id: QueryId) -> Result<Bytes>;
+
+    /// Waits at most `max_wait` for the outcome. The first page has the `part_index` 0.
+    async fn wait_for_page(
+        &self,
+        user: &str,
+        id: QueryId,
+        part_index: usize,
+        max_wait: Duration,
+    ) -> Result<PageOutcome>;
+}

@@ -1,0 +1,12 @@
+"""Connects to a node through Trino's protocol."""
+
+import trino
+
+
+def connect_trino(node: dict, user: str = "analyst", **options) -> trino.dbapi.Connection:
+    host, port = node["http"].split(":")
+    return trino.dbapi.connect(host=host, port=int(port), user=user, **options)
+
+
+def fetch_rows(connection: trino.dbapi.Connection, sql: str, parameters=None) -> list[list]:
+    return connection.cursor().execute(sql, parameters).fetchall()
