@@ -20,7 +20,7 @@ static SHARED_STATE: LazyLock<SessionState> = LazyLock::new(|| {
     let builder = SessionStateBuilder::new().with_config(create_session_config());
     let mut builder = builder
         .with_default_features()
-        .with_analyzer_rule(rules::create_analyzer_rule())
+        .with_analyzer_rules(rules::create_analyzer_rules())
         .with_optimizer_rules(rules::create_logical_rules())
         .with_physical_optimizer_rules(rules::create_physical_rules());
     builder.scalar_functions().iter_mut().flatten().for_each(bound_function);

@@ -1,5 +1,6 @@
 //! Rewrites of a bound plan: the unnesting of subqueries, and the optimiser's rules.
 
+mod coercion;
 mod cross_joins;
 mod deadline;
 mod full_joins;

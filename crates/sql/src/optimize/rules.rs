@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingFunction;
 use datafusion::optimizer::common_subexpr_eliminate::CommonSubexprEliminate;
 use datafusion::optimizer::eliminate_aggregate_distinct::EliminateAggregateDistinct;
 use datafusion::optimizer::eliminate_cross_join::EliminateCrossJoin;
@@ -29,6 +30,7 @@ use datafusion::physical_optimizer::topk_repartition::TopKRepartition;
 use datafusion::physical_optimizer::window_topn::WindowTopN;
 use itertools::Itertools;
 
+use super::coercion::BoundedTypeCoercion;
 use super::cross_joins::PullUpCrossJoins;
 use super::deadline::{BoundedRule, CheckDeadline};
 use super::full_joins::SplitUnmatchedFullJoins;
@@ -48,9 +50,13 @@ use super::volatility::ProjectVolatileCalls;
 type LogicalRule = Arc<dyn OptimizerRule + Send + Sync>;
 type PhysicalRule = Arc<dyn PhysicalOptimizerRule + Send + Sync>;
 
-/// Returns the rule that follows DataFusion's type coercion.
-pub(crate) fn create_analyzer_rule() -> Arc<dyn AnalyzerRule + Send + Sync> {
-    Arc::new(BoundPatternTests)
+/// Returns the rules that precede the optimiser.
+pub(crate) fn create_analyzer_rules() -> Vec<Arc<dyn AnalyzerRule + Send + Sync>> {
+    vec![
+        Arc::new(ResolveGroupingFunction::new()),
+        Arc::new(BoundedTypeCoercion),
+        Arc::new(BoundPatternTests),
+    ]
 }
 
 /// These rules of DataFusion are omitted:
