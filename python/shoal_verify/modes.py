@@ -22,7 +22,7 @@ class Mode:
     node_count: int = 3
     switches: tuple[str, ...] = ()
     kills_driver: bool = False
-    #: How often each query runs. The fragment cache answers from the third run.
+    #: How often each query runs. The third run uses the fragment cache and a plan template.
     run_count: int = 1
     has_disk_cache: bool = False
 
@@ -67,7 +67,7 @@ class Target:
 
 @contextmanager
 def start_target(mode: Mode, catalog_url: str) -> Iterator[Target]:
-    arguments = [f"--test-switch={switch}" for switch in mode.switches]
+    arguments = [f"--test-switch={switch}" for switch in (*mode.switches, "no-query-sharing")]
     with TemporaryDirectory(prefix="shoal-target-") as directory:
         ledger_directory = Path(directory, "ledger")
         ledger_directory.mkdir()

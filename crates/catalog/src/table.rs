@@ -48,6 +48,14 @@ impl Table {
         }
     }
 
+    /// Returns a digest of all that the table's columns and rows depend on.
+    pub fn compute_digest(&self) -> u128 {
+        match &self.contents {
+            Contents::Iceberg(snapshot) => snapshot.compute_digest(),
+            Contents::Directory(directory) => directory.digest,
+        }
+    }
+
     /// Returns the same snapshot with scans that skip no manifest, file, row group or page.
     ///
     /// It is the reference in tests of pruning: a query must return the same rows from both.

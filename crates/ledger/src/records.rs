@@ -74,6 +74,9 @@ pub struct QueryHeader {
     pub statement_timeout: Option<Duration>,
     /// The query fails if it has no outcome this long after it first loses a driver.
     pub takeover_timeout: Option<Duration>,
+    /// Set if the query takes the outcome of an identical query with this key, where it can.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub followed_key: Option<[u8; 16]>,
 }
 
 impl QueryHeader {

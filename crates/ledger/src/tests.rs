@@ -190,6 +190,7 @@ impl TestNode {
             engine_version: String::new(),
             statement_timeout: None,
             takeover_timeout: None,
+            followed_key: None,
         }
     }
 

@@ -23,6 +23,7 @@ mod peers;
 mod planning;
 mod process;
 mod readiness;
+mod sharing;
 mod submission;
 mod version;
 

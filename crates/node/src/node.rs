@@ -53,6 +53,7 @@ use crate::planning::QueryPlanner;
 use crate::planning::limiter::NodeLimiter;
 use crate::process::update_metrics;
 use crate::readiness::store_access::StoreAccessChecker;
+use crate::sharing::QuerySharing;
 use crate::submission::owners::QueryOwners;
 use crate::submission::pages::TokenKey;
 use crate::submission::rejections::RejectionRecorder;
@@ -178,6 +179,7 @@ impl Node {
         let has_joined =
             join_or_collect(&ledger, &cluster, &seeds, &*manifest_log, result_retention).await?;
         let plan_memory = Arc::new(PlanMemory::new(options.memory_limit_bytes));
+        let (follower_sender, followers) = tokio::sync::mpsc::unbounded_channel();
         let control_loop = ControlLoop::new(
             cluster.clone(),
             executor.clone(),
@@ -185,10 +187,13 @@ impl Node {
             history.clone(),
             plan_memory.clone(),
             catalog.create_failure_reporter(),
+            follower_sender,
             options.scheduler.clone(),
             analyst_threads.get_handle().clone(),
         );
         let control = control_loop.get_handle();
+        let shared_bytes = options.get_shared_result_bytes();
+        let sharing = Arc::new(QuerySharing::new(cluster.clone(), control.clone(), shared_bytes));
         let result_index = Arc::new_cyclic(|index| {
             let (cluster, control) = (cluster.clone(), control.clone());
             let client = IndexClient { node_id: id, cluster, control, local_index: index.clone() };
@@ -227,6 +232,7 @@ impl Node {
             plan_memory,
             planning_permits: Semaphore::new(MAX_PLANNED_MIB).into(),
             planner: Arc::new(QueryPlanner::new(
+                options.get_plan_template_bytes(),
                 catalog.clone(),
                 create_system_tables(&monitor, storage.clone(), &options).await?,
                 backends.clone(),
@@ -243,6 +249,7 @@ impl Node {
             query_log_days: options.query_log_days,
             results: ResultReader::new(options.get_read_ahead_bytes()),
             result_index: result_index.clone(),
+            sharing: sharing.clone(),
             owners: QueryOwners::new(options.server.users.clone()),
             token_key: TokenKey::new(options.peer_secret.clone()),
             control: control.clone(),
@@ -279,6 +286,7 @@ impl Node {
         tasks.spawn(Arc::clone(&ledger).delete_unused_files(fail_query, fence_driver).map(Ok));
         tasks.spawn(Arc::clone(&ledger).maintain_reserved_space().map(Ok));
         tasks.spawn(result_index.run_replication().map(Ok));
+        tasks.spawn(sharing.serve_followers(followers).map(Ok));
         tasks.spawn(store_access.run_checks().map(Ok));
         tasks.spawn(memory_guard.map(|()| Err(report_failure("the memory guard panicked"))));
         tasks.spawn(export_demand(control.clone()).map(Ok));

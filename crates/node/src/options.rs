@@ -130,6 +130,16 @@ impl NodeOptions {
         self.memory_limit_bytes / 32
     }
 
+    pub(crate) fn get_plan_template_bytes(&self) -> u64 {
+        let is_disabled =
+            TestSwitch::NoPlanTemplates.is_enabled() || TestSwitch::NoCaches.is_enabled();
+        if is_disabled { 0 } else { self.memory_limit_bytes / 128 }
+    }
+
+    pub(crate) fn get_shared_result_bytes(&self) -> u64 {
+        self.memory_limit_bytes / 256
+    }
+
     pub(crate) fn get_history_bytes(&self) -> u64 {
         self.memory_limit_bytes / 200
     }

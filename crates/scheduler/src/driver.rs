@@ -9,6 +9,7 @@ use shoal_ledger::{
     Epoch, Manifest, Outcome, QueryHeader, RELEASE_PERIOD, RunningQuery, SavedResult,
 };
 
+use crate::admission::find_followed_key;
 use crate::context::Context;
 use crate::costs::CostReport;
 use crate::deadline::{check_takeover_deadline, report_statement_timeout};
@@ -57,6 +58,8 @@ pub(crate) struct Driver {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
+    /// It waits for the outcome of an identical query, and offers no task.
+    Following,
     Running,
     Saving,
     Committing,
@@ -124,10 +127,37 @@ impl Driver {
     }
 
     fn begin_driving(&mut self, context: &mut Context) {
-        if self.phase == Phase::Running {
+        if self.phase != Phase::Running {
+            return;
+        }
+        // A follower whose checkpoint has outputs has begun to run.
+        if let Some(key) = find_followed_key(context, &self.header)
+            && self.dispatcher.list_workers().next().is_none()
+        {
+            self.phase = Phase::Following;
+            // An earlier driver of this query may lead `key`, and waits for this one.
+            let key = key.wrapping_add(self.epoch.number.into());
+            context.emit(Action::AwaitSharedOutcome(self.get_query_id(), key));
+        } else {
             self.dispatcher.start(context);
-            self.appoint_standby(context);
-            self.advance(context);
+        }
+        self.appoint_standby(context);
+        self.advance(context);
+    }
+
+    pub(crate) fn handle_shared_outcome(
+        &mut self,
+        context: &mut Context,
+        outcome: Option<Outcome>,
+    ) {
+        match outcome {
+            _ if self.phase != Phase::Following => {}
+            Some(outcome) => self.commit(context, outcome),
+            None => {
+                self.phase = Phase::Running;
+                self.dispatcher.start(context);
+                self.advance(context);
+            }
         }
     }
 
@@ -188,14 +218,17 @@ impl Driver {
         self.dispatcher.create_label(worker)
     }
 
-    /// Returns `None` after a takeover, because this driver has then seen only a part of the work.
+    /// Returns `None` after a takeover and for a follower, which may have seen only a part of the work.
     pub(crate) fn create_cost_report(&self) -> Option<CostReport> {
-        self.is_first().then(|| self.dispatcher.create_cost_report())
+        (self.is_first() && self.header.followed_key.is_none())
+            .then(|| self.dispatcher.create_cost_report())
     }
 
     /// See [`Dispatcher::send_warm_ups`].
     pub(crate) fn send_warm_ups(&self, context: &mut Context) {
-        self.dispatcher.send_warm_ups(context);
+        if self.header.followed_key.is_none() {
+            self.dispatcher.send_warm_ups(context);
+        }
     }
 
     /// Asks the standby to take over. This driver continues until its next checkpoint.
@@ -206,10 +239,11 @@ impl Driver {
 
     /// Revokes all leases and returns true, unless only the result remains to be saved.
     pub(crate) fn stop_if_running(&mut self, context: &mut Context) -> bool {
-        if self.phase == Phase::Running {
+        let is_running = matches!(self.phase, Phase::Following | Phase::Running);
+        if is_running {
             self.dispatcher.close(context);
         }
-        self.phase == Phase::Running
+        is_running
     }
 
     fn appoint_standby(&mut self, context: &mut Context) {
@@ -280,7 +314,8 @@ impl Driver {
             return None;
         }
         let deadlines = [self.next_checkpoint_at, self.statement_deadline, self.next_lookup_at];
-        deadlines.into_iter().chain([self.dispatcher.poll_timeout()]).flatten().min()
+        let tick = self.dispatcher.poll_timeout().filter(|_| self.phase != Phase::Following);
+        deadlines.into_iter().chain([tick]).flatten().min()
     }
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
@@ -297,7 +332,9 @@ impl Driver {
         if self.next_checkpoint_at.take_if(|due| *due <= now).is_some() {
             self.write_checkpoint(context);
         }
-        self.dispatcher.handle_timeout(context);
+        if self.phase != Phase::Following {
+            self.dispatcher.handle_timeout(context);
+        }
         self.advance(context);
     }
 

@@ -10,7 +10,7 @@ use shoal_core::{
     Assignment, AttemptError, AttemptId, NodeId, OutputLocation, OutputSummary, QueryGraph,
     QueryId, QueryProfile, Result, WorkloadClass,
 };
-use shoal_ledger::{Manifest, QueryHeader, SavedResult};
+use shoal_ledger::{Manifest, Outcome, QueryHeader, SavedResult};
 
 use crate::{LedgerRequest, LedgerResponse, Message, Peer};
 
@@ -74,6 +74,8 @@ pub enum Event {
     SlowdownMeasured(f32),
     /// An [`Action::SaveResult`] ended.
     ResultSaved(QueryId, Result<SavedResult, AttemptError>),
+    /// An [`Action::AwaitSharedOutcome`] ended. Without an outcome, the query must run its own graph.
+    SharedOutcome(QueryId, Option<Outcome>),
     /// An [`Action::CallLedger`] ended.
     LedgerResponded(LedgerResponse),
     /// The time of [`Scheduler::poll_timeout`](crate::Scheduler::poll_timeout) has come.
@@ -137,6 +139,8 @@ pub enum Action {
         /// The outputs of the last stage, in the order of their tasks.
         outputs: Vec<OutputLocation>,
     },
+    /// Wait for the outcome of another query with this key, and report [`Event::SharedOutcome`].
+    AwaitSharedOutcome(QueryId, u128),
     /// Keep a thread busy for a moment, and report [`Event::SlowdownMeasured`].
     ProbeSlowdown,
     /// Run [`LedgerRequest::execute`] and report [`Event::LedgerResponded`].

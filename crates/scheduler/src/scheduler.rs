@@ -12,7 +12,7 @@ use shoal_ledger::{
     Lookup, Manifest, Outcome, QueryHeader, SavedResult, SweepScope, report_unknown_query,
 };
 
-use crate::admission::check_admission;
+use crate::admission::{check_admission, check_follower_count, find_followed_key};
 use crate::context::Context;
 use crate::deadline::Escalations;
 use crate::driver::Driver;
@@ -124,6 +124,9 @@ impl Scheduler {
     pub fn check_planned_query(&mut self, now: Instant, submission: &Submission) -> Result<()> {
         self.advance_clock(now);
         let Submission { header, graph, .. } = submission;
+        if find_followed_key(&self.context, header).is_some() {
+            return check_follower_count(self.drivers.len());
+        }
         let request = AdmissionRequest { class: header.priority.class, user: header.user.clone() };
         check_admission(&self.context, self.worker.get_queues(), &request, Some((&**graph).into()))
     }
@@ -333,6 +336,11 @@ impl Scheduler {
             }
             Event::SlowdownMeasured(slowdown) => self.prober.handle_slowdown(context.now, slowdown),
             Event::ResultSaved(query_id, result) => self.handle_result_saved(query_id, result),
+            Event::SharedOutcome(query_id, outcome) => {
+                if let Some(driver) = self.drivers.get_mut(&query_id) {
+                    driver.handle_shared_outcome(context, outcome);
+                }
+            }
             Event::LedgerResponded(response) => self.handle_ledger_response(response.0),
             Event::Timeout => {
                 self.drivers.values_mut().for_each(|driver| driver.handle_timeout(context));
@@ -375,7 +383,9 @@ impl Scheduler {
         entry.insert(None);
         let cpu_seconds = self.context.costs.estimate_query_seconds((&*submission.graph).into());
         let queue = &mut self.worker.get_queues()[submission.header.priority.class as usize];
-        queue.demand.record_query(self.context.now, Some(cpu_seconds));
+        if submission.header.followed_key.is_none() {
+            queue.demand.record_query(self.context.now, Some(cpu_seconds));
+        }
         self.context.call_ledger(Request::Accept(submission.clone()));
         // Execution overlaps with the write, unless another node's plan may win the same ID.
         if !submission.is_keyed {

@@ -125,8 +125,10 @@ pub(crate) struct NodeArguments {
     /// For tests only: force rare paths, such as tiny-tasks,no-caches
     /// (docs/contributing/differential-testing.md)
     #[arg(long, value_name = "NAMES", value_delimiter = ',', hide_short_help = true)]
-    #[arg(env = "SHOAL_TEST_SWITCH")]
     test_switch: Vec<TestSwitch>,
+    /// Added to those of --test-switch
+    #[arg(long, env = "SHOAL_TEST_SWITCH", value_delimiter = ',', hide = true)]
+    inherited_test_switch: Vec<TestSwitch>,
 }
 
 /// The line that a node prints once it listens, for whatever launched it.
@@ -146,7 +148,7 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     let (_, file_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, file_limit, file_limit)?;
 
-    for switch in arguments.test_switch {
+    for switch in arguments.test_switch.into_iter().chain(arguments.inherited_test_switch) {
         tracing::warn!(?switch, "a test switch is on");
         switch.enable();
     }

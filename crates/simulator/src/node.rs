@@ -187,6 +187,7 @@ impl Node {
             statement_timeout: None,
             listing_grants: Default::default(),
             takeover_timeout: Some(TAKEOVER_TIMEOUT),
+            followed_key: None,
         }
     }
 }

@@ -306,6 +306,7 @@ impl World {
             Action::SaveResult { query_id, outputs, .. } => {
                 self.save_result(node_id, query_id, &outputs)
             }
+            Action::AwaitSharedOutcome(..) => unreachable!("no simulated query has a followed_key"),
             Action::ProbeSlowdown => self.report_slowdown(node_id),
             Action::CallLedger(request) => node.spawn_task(|ledger| async move {
                 let response = request

@@ -15,6 +15,7 @@ mod planner;
 mod scalar;
 mod session;
 mod tables;
+mod templates;
 mod types;
 
 pub use context::{create_session_config, create_task_context};

@@ -1,13 +1,15 @@
 //! From a [`Query`] to its result schema or its physical plan.
 
-use std::future::poll_fn;
+use std::convert::Infallible;
+use std::future::{poll_fn, ready};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::common::{Result as DataFusionResult, ScalarValue};
 use datafusion::execution::SessionState;
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::ExecutionPlan;
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_functions::deadline::run_with_timeout;
 
@@ -16,6 +18,7 @@ use crate::context::get_shared_state;
 use crate::optimize::{unnest_subqueries, unwrap_plan};
 use crate::pinning::pin_tables;
 use crate::tables::TableSources;
+use crate::templates::{ParameterizedPlan, TemplateCache};
 use crate::types::{JSONB, Typer, raise_deferred_errors};
 use crate::{Query, Session, TableResolver, convert_error};
 
@@ -44,9 +47,10 @@ pub struct PlannedQuery {
 }
 
 /// Plans queries. All planners share one set of functions and rules.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct SqlPlanner {
     state: &'static SessionState,
+    templates: Option<Arc<TemplateCache>>,
 }
 
 impl Default for SqlPlanner {
@@ -58,7 +62,13 @@ impl Default for SqlPlanner {
 impl SqlPlanner {
     /// Creates a planner. The first call in a process builds the function registries.
     pub fn new() -> Self {
-        Self { state: get_shared_state() }
+        Self { state: get_shared_state(), templates: None }
+    }
+
+    /// Makes the planner and its clones keep templates of optimised plans, up to `capacity_bytes`.
+    pub fn with_templates(self, capacity_bytes: u64) -> Self {
+        let templates = (capacity_bytes > 0).then(|| TemplateCache::new(capacity_bytes).into());
+        Self { templates, ..self }
     }
 
     /// Returns the types of the parameters and of the result, without optimising or pruning.
@@ -90,6 +100,24 @@ impl SqlPlanner {
         parameters: &[ScalarValue],
         tables: &dyn TableResolver,
     ) -> Result<PlannedQuery> {
+        let find_reusable = |_| ready(None::<Infallible>);
+        let Either::Left(planned) =
+            self.plan_or_reuse(session, query, parameters, tables, find_reusable).await?;
+        Ok(planned)
+    }
+
+    /// Like [`Self::plan`], but returns the output of `find_reusable` instead if that has one.
+    ///
+    /// It is called after binding, with a digest that two queries of one text and parameters share only
+    /// if they must have the same result. A query with a volatile function has no digest.
+    pub async fn plan_or_reuse<T, F: Future<Output = Option<T>>>(
+        &self,
+        session: &Session,
+        query: &Query,
+        parameters: &[ScalarValue],
+        tables: &dyn TableResolver,
+        find_reusable: impl FnOnce(u128) -> F,
+    ) -> Result<Either<PlannedQuery, T>> {
         let (expected, actual) = (query.get_parameter_count(), parameters.len());
         if actual < expected {
             let message = format!("the query has {expected} parameters but {actual} were supplied");
@@ -108,22 +136,40 @@ impl SqlPlanner {
                 (bound, binder.typer.has_deferred_error())
             };
             let plan = unnest_subqueries(plan).map_err(convert_error)?;
-            let mut state = self.state.clone();
-            state.mark_start_execution();
+            let parameterized = ParameterizedPlan::new(&plan, tables).map_err(convert_error)?;
+            if let Some(digest) = parameterized.as_ref().and_then(|it| it.compute_result_digest())
+                && let Some(reusable) = find_reusable(digest).await
+            {
+                return Ok(Either::Right(reusable));
+            }
+            // Each run of the optimiser numbers its generated columns from 1.
+            let optimize = |plan: &LogicalPlan| self.create_query_state().optimize(plan);
+            let plan = match self.templates.as_ref().zip(parameterized) {
+                // The values decide whether a branch with such an error remains.
+                Some((templates, parameterized)) if !has_deferred_error => {
+                    templates.optimize_plan(&parameterized, optimize)
+                }
+                _ => optimize(&plan),
+            };
+            let plan = plan.map_err(convert_error)?;
             if has_deferred_error {
-                let optimized = state.optimize(&plan).map_err(convert_error)?;
-                optimized
-                    .apply_with_subqueries(|node| node.apply_expressions(raise_deferred_errors))
+                plan.apply_with_subqueries(|node| node.apply_expressions(raise_deferred_errors))
                     .map_err(convert_error)?;
             }
-            let plan = state.optimize(&plan).map_err(convert_error)?;
             tables.check_plan(&plan)?;
+            let state = self.create_query_state();
             let plan = state.query_planner().create_physical_plan(&plan, &state).await;
             let plan = unwrap_plan(&plan.map_err(convert_error)?);
             let schema = name_result_columns(&plan.schema(), &columns);
-            Ok(PlannedQuery { schema, plan })
+            Ok(Either::Left(PlannedQuery { schema, plan }))
         })
         .await
+    }
+
+    fn create_query_state(&self) -> SessionState {
+        let mut state = self.state.clone();
+        state.mark_start_execution();
+        state
     }
 
     /// The first use of a parameter decides its type, which may change that of an earlier select

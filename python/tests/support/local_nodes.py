@@ -29,6 +29,7 @@ class LocalNodes(ExitStack):
         self.memory_limit = memory_limit
         self.program, self.directory = binary_directory / "shoal", directory
         self.root_url = root_url or directory.as_uri()
+        self.catalog_url = f"{self.root_url}/warehouse"
         self.config_path = directory / "shoal.toml"
         self.nodes: list[dict] = []
         for name in ["warehouse", "ledger"]:
@@ -43,7 +44,7 @@ class LocalNodes(ExitStack):
 
     def create_command(self, *arguments: str) -> list:
         command = [self.program, "node", "--threads=2", f"--memory-limit={self.memory_limit}"]
-        command += [f"--catalog={self.root_url}/warehouse", f"--ledger={self.root_url}/ledger"]
+        command += [f"--catalog={self.catalog_url}", f"--ledger={self.root_url}/ledger"]
         command += ["--pg-listen=127.0.0.1:0", "--http-listen=127.0.0.1:0"]
         return [*command, f"--config={self.config_path}", *arguments]
 

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use shoal_core::{Error, ErrorKind, Result, TableVersion};
 use shoal_scan::{MappedField, contains_field_id};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 use super::name_mapping::find_mapping_conflict;
 use super::partition::{PartitionField, PartitionSpec};
@@ -132,6 +132,8 @@ pub(crate) struct TableMetadata {
     pub(super) refs: BTreeMap<String, SnapshotRef>,
     /// The file's content, compressed with zstd, for the fields that only metadata tables show.
     content: Box<[u8]>,
+    /// The hash of `content`.
+    pub(super) content_digest: u128,
     pub name_mapping: Vec<MappedField>,
     /// See [`shoal_scan::ScanSpec::name_mapping_conflict`].
     pub name_mapping_conflict: Option<String>,
@@ -195,6 +197,7 @@ impl TableMetadata {
             partition_specs: document.partition_specs.unwrap_or(Vec::from_iter(legacy_spec)),
             current_snapshot_id,
             refs,
+            content_digest: xxh3_128(&content),
             content: content.into_boxed_slice(),
             snapshots: snapshots.map(|snapshot| (snapshot.snapshot_id, snapshot)).collect(),
             snapshot_log: document.snapshot_log.unwrap_or_default(),

@@ -1,6 +1,7 @@
 //! Plans scans of one snapshot.
 
 use std::collections::BTreeSet;
+use std::hash::Hash;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
@@ -8,6 +9,7 @@ use datafusion::common::Statistics;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use shoal_core::{Result, TableVersion};
 use shoal_scan::{ScanSpec, contains_field_id, get_field_id};
+use xxhash_rust::xxh3::Xxh3Default;
 
 use super::delete_index::DeleteIndex;
 use super::schema::ColumnTypes;
@@ -54,6 +56,13 @@ impl PinnedSnapshot {
 
     pub(crate) fn get_snapshot_id(&self) -> Option<i64> {
         self.snapshot.as_ref().map(|(snapshot_id, _)| *snapshot_id)
+    }
+
+    pub(crate) fn compute_digest(&self) -> u128 {
+        let mut hasher = Xxh3Default::new();
+        let TableMetadata { table_id, content_digest, .. } = *self.metadata;
+        (table_id, content_digest, self.get_snapshot_id(), self.get_schema()).hash(&mut hasher);
+        hasher.digest128()
     }
 
     pub(crate) fn get_schema(&self) -> &SchemaRef {

@@ -71,6 +71,14 @@ impl NodeState {
     }
 }
 
+/// An [`Action::AwaitSharedOutcome`], to be answered with [`Event::SharedOutcome`].
+pub(crate) struct Follower {
+    pub(crate) query_id: QueryId,
+    pub(crate) key: u128,
+    /// Completes when the query ends, for whatever cause.
+    pub(crate) own_outcome: oneshot::Receiver<Result<Arc<Manifest>>>,
+}
+
 enum Command {
     StartPlanning(AdmissionRequest, oneshot::Sender<Result<Reservation>>),
     CheckPlannedQuery(Submission, oneshot::Sender<Result<()>>),
@@ -178,6 +186,8 @@ pub(crate) struct ControlLoop {
     history: Arc<History>,
     plan_memory: Arc<PlanMemory>,
     report_failure: FailureReporter,
+    /// Holds at most one entry for each driver.
+    followers: mpsc::UnboundedSender<Follower>,
     runtime: Handle,
     analyst_runtime: Handle,
     handle: ControlHandle,
@@ -201,6 +211,7 @@ impl ControlLoop {
         history: Arc<History>,
         plan_memory: Arc<PlanMemory>,
         report_failure: FailureReporter,
+        followers: mpsc::UnboundedSender<Follower>,
         options: SchedulerOptions,
         analyst_runtime: Handle,
     ) -> Self {
@@ -218,6 +229,7 @@ impl ControlLoop {
             history,
             plan_memory,
             report_failure,
+            followers,
             runtime: Handle::current(),
             analyst_runtime,
             handle: ControlHandle {
@@ -380,6 +392,11 @@ impl ControlLoop {
             Action::SaveResult { .. } if TestSwitch::StallDriver.is_enabled() => {}
             Action::SaveResult { header, schema, outputs, .. } => {
                 self.save_result(header, schema, outputs)
+            }
+            Action::AwaitSharedOutcome(query_id, key) => {
+                let (sender, own_outcome) = oneshot::channel();
+                self.waiters.add_outcome_waiter(query_id, sender);
+                _ = self.followers.send(Follower { query_id, key, own_outcome });
             }
             Action::ProbeSlowdown => {
                 let executor = Arc::clone(&self.executor);

@@ -568,7 +568,7 @@ impl EncodedRequest {
     }
 }
 
-fn encode_parameters(parameters: &[ScalarValue]) -> DataFusionResult<Vec<u8>> {
+pub(crate) fn encode_parameters(parameters: &[ScalarValue]) -> DataFusionResult<Vec<u8>> {
     let fields = parameters.iter().map(|value| Field::new("", value.data_type(), true));
     let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
     let columns = parameters.iter().map(ScalarValue::to_array).collect::<DataFusionResult<_>>()?;

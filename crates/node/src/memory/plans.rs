@@ -258,7 +258,7 @@ impl AdmittedGraphs {
     }
 }
 
-fn estimate_graph_bytes(graph: &QueryGraph) -> u64 {
+pub(crate) fn estimate_graph_bytes(graph: &QueryGraph) -> u64 {
     graph.stages.iter().map(estimate_stage_bytes).sum::<usize>() as u64
 }
 

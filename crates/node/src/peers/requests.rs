@@ -41,6 +41,7 @@ pub(crate) enum RequestKind {
     Catalog,
     TableLookup,
     DamagedFiles,
+    Sharing,
 }
 
 pub(crate) async fn send_request(
@@ -131,6 +132,9 @@ impl RequestRouter {
             }
             RequestKind::TableLookup => upgrade_target(&self.catalog)?.serve_lookup(&body).await,
             RequestKind::DamagedFiles => receive_epochs(&*upgrade_target(&self.scan)?, &body),
+            RequestKind::Sharing => {
+                upgrade_target(&self.service)?.sharing.serve_request(&body).await
+            }
             RequestKind::Backends => upgrade_target(&self.service)?.backends.serve_request(&body),
         }
     }

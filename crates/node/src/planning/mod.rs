@@ -13,8 +13,9 @@ use std::time::Duration;
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::datasource::memory::MemorySourceConfig;
 use datafusion::scalar::ScalarValue;
+use itertools::Either;
 use shoal_catalog::Catalog;
-use shoal_core::{RequiredGrants, Result, Snapshots};
+use shoal_core::{QueryGraph, RequiredGrants, Result, Snapshots};
 use shoal_ledger::Ledger;
 use shoal_pgcatalog::{Backends, QueryLimiter, SystemCatalog};
 use shoal_planner::{SplitOptions, StagedPlan, plan_stages};
@@ -27,10 +28,15 @@ use crate::forwarding::catalog::CatalogRouter;
 use crate::planning::metadata::Tables;
 use crate::planning::resolver::SnapshotRecorder;
 
+pub(crate) enum PlanSource {
+    /// With the result's columns under their client-facing names.
+    Planned(StagedPlan, SchemaRef),
+    /// The graph of an identical query.
+    Reused(QueryGraph),
+}
+
 pub(crate) struct PinnedPlan {
-    pub(crate) stages: StagedPlan,
-    /// The result's columns under their client-facing names.
-    pub(crate) schema: SchemaRef,
+    pub(crate) source: PlanSource,
     /// The longest time that a table took to pin. Tables are pinned concurrently.
     pub(crate) catalog_time: Duration,
     pub(crate) snapshots: Snapshots,
@@ -48,6 +54,7 @@ pub(crate) struct QueryPlanner {
 
 impl QueryPlanner {
     pub(crate) fn new(
+        template_bytes: u64,
         catalog: Arc<Catalog>,
         virtual_tables: VirtualTables,
         backends: Arc<Backends>,
@@ -58,7 +65,7 @@ impl QueryPlanner {
         let view_bindings = ViewBindings::new(ledger);
         let tables = Arc::new(Tables { catalog, virtual_tables, view_bindings, router });
         Self {
-            sql: SqlPlanner::new(),
+            sql: SqlPlanner::new().with_templates(template_bytes),
             system_catalog: SystemCatalog::new(tables.clone(), backends, limiter),
             tables,
         }
@@ -83,25 +90,31 @@ impl QueryPlanner {
             .await
     }
 
-    pub(crate) async fn plan_query(
+    /// See [`SqlPlanner::plan_or_reuse`] for `find_graph`.
+    pub(crate) async fn plan_query<F: Future<Output = Option<QueryGraph>>>(
         &self,
         QueryRequest { session, query, parameters, .. }: &QueryRequest,
         options: &SplitOptions,
+        find_graph: impl FnOnce(u128) -> F,
     ) -> Result<PinnedPlan> {
         let tables = SnapshotRecorder::new(&self.tables, &self.system_catalog, session);
-        let PlannedQuery { plan, schema } = if query.is_catalog_query() {
-            self.plan_catalog_query(session, query, parameters).await?
-        } else if query.may_call_function("current_schema") {
-            let session = self.system_catalog.resolve_search_path(session).await;
-            self.sql.plan(&session, query, parameters, &tables).await?
+        let planned = if query.is_catalog_query() {
+            Either::Left(self.plan_catalog_query(session, query, parameters).await?)
         } else {
-            self.sql.plan(session, query, parameters, &tables).await?
+            let session = match query.may_call_function("current_schema") {
+                true => &self.system_catalog.resolve_search_path(session).await,
+                false => session,
+            };
+            self.sql.plan_or_reuse(session, query, parameters, &tables, find_graph).await?
+        };
+        let source = match planned {
+            Either::Left(it) => PlanSource::Planned(plan_stages(it.plan, options)?, it.schema),
+            Either::Right(graph) => PlanSource::Reused(graph),
         };
         let is_listing = query.is_catalog_query() || !tables.virtual_tables.into_inner().is_empty();
         let listing_grants = is_listing.then(|| session.get_grants().to_required());
         Ok(PinnedPlan {
-            stages: plan_stages(plan, options)?,
-            schema,
+            source,
             catalog_time: tables.catalog_time.into_inner(),
             snapshots: tables.snapshots.into_inner(),
             tables: tables.names.into_inner(),

@@ -10,7 +10,7 @@ use datafusion::catalog::TableProvider;
 use datafusion::logical_expr::LogicalPlan;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use shoal_catalog::{CatalogObject, MetadataTableKind, TableVersions, check_field_uses};
+use shoal_catalog::{CatalogObject, MetadataTableKind, Table, TableVersions, check_field_uses};
 use shoal_core::{Error, ErrorKind, Result, Snapshots, TableVersion};
 use shoal_pgcatalog::SystemCatalog;
 use shoal_sql::{Dialect, Relation, Session, TableName, TableResolver, ViewBinding};
@@ -171,6 +171,10 @@ impl TableResolver for SnapshotRecorder<'_> {
         let is_readable = |it| self.session.get_grants().can_read_table(&name.namespace, it);
         !is_readable(&name.name)
             && !MetadataTableKind::split_name(&name.name).is_some_and(|(it, _)| is_readable(it))
+    }
+
+    fn find_table_digest(&self, table: &dyn TableProvider) -> Option<u128> {
+        table.downcast_ref().map(Table::compute_digest)
     }
 
     fn check_plan(&self, plan: &LogicalPlan) -> Result<()> {

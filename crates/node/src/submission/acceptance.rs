@@ -9,6 +9,7 @@ use shoal_monitor::PlanningTimes;
 use shoal_scheduler::{AdmissionRequest, Progress, Submission};
 
 use crate::control::reservation::Reservation;
+use crate::sharing::Role;
 use crate::submission::service::NodeService;
 
 /// A query that is ready for the scheduler.
@@ -17,6 +18,7 @@ pub(crate) struct PlannedSubmission {
     pub(crate) times: PlanningTimes,
     /// When [`QueryHeader::accepted_at`] was read.
     pub(crate) started_at: Instant,
+    pub(crate) role: Role,
 }
 
 /// A submission that has not yet written to the ledger.
@@ -87,7 +89,7 @@ impl NodeService {
 
     async fn submit_planned(
         &self,
-        PlannedSubmission { submission, times, .. }: &mut PlannedSubmission,
+        PlannedSubmission { submission, times, role, .. }: &mut PlannedSubmission,
         key: Option<&mut IdempotencyKey>,
         reservation: Reservation,
     ) -> Result<Progress> {
@@ -100,7 +102,9 @@ impl NodeService {
             }
         }
         self.monitor.get_history().record_planning(submission.header.query_id, *times);
-        self.control.submit_query(submission.clone(), reservation).await
+        let progress = self.control.submit_query(submission.clone(), reservation).await;
+        std::mem::take(role).record_submission(&submission.header, &submission.graph, &progress);
+        progress
     }
 }
 

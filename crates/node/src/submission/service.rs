@@ -1,5 +1,6 @@
 //! What the client protocols call: submit, look up, wait for and cancel a query.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -33,8 +34,9 @@ use crate::forwarding::queries::Forwarder;
 use crate::memory::guard::is_memory_short;
 use crate::memory::plans::{PlanMemory, PlanningAccount};
 use crate::planning::limiter::NodeLimiter;
-use crate::planning::{PinnedPlan, QueryPlanner};
+use crate::planning::{PinnedPlan, PlanSource, QueryPlanner};
 use crate::readiness::store_access::StoreAccessChecker;
+use crate::sharing::{QuerySharing, Role, derive_sharing_key};
 use crate::submission::acceptance::{PlannedSubmission, Preparation, convert_lookup};
 use crate::submission::owners::QueryOwners;
 use crate::submission::pages::TokenKey;
@@ -64,6 +66,7 @@ pub(crate) struct NodeService {
     pub(crate) query_log_days: u32,
     pub(crate) results: ResultReader,
     pub(crate) result_index: Arc<ResultIndex>,
+    pub(crate) sharing: Arc<QuerySharing>,
     pub(crate) owners: QueryOwners,
     pub(crate) token_key: TokenKey,
     pub(crate) control: ControlHandle,
@@ -236,7 +239,10 @@ impl NodeService {
     pub(crate) async fn explain_locally(&self, request: QueryRequest) -> Result<String> {
         let (planner, options) = (Arc::clone(&self.planner), self.create_split_options(&request));
         let explain = |request| async move {
-            Ok(planner.plan_query(&request, &options).await?.stages.to_string())
+            match planner.plan_query(&request, &options, |_| ready(None)).await?.source {
+                PlanSource::Planned(stages, _) => Ok(stages.to_string()),
+                PlanSource::Reused(_) => Err(Error::internal("EXPLAIN reused a graph")),
+            }
         };
         let plan = self.run_planning(request, explain).await;
         self.store_access.observe_catalog(plan, |_| false).await
@@ -395,17 +401,30 @@ impl NodeService {
         let (planner, options) = (Arc::clone(&self.planner), self.create_split_options(&request));
         let (class, user) = (session.get_workload_class(), derive_user_key(session.get_user()));
         let result_index = Arc::clone(&self.result_index);
+        let sharing = Arc::clone(&self.sharing);
+        let limits = self.limiter.limits.load().get_limits(class, user);
         let plan = |request: QueryRequest| async move {
-            let PinnedPlan { stages, schema, catalog_time, snapshots, tables, listing_grants } =
-                planner.plan_query(&request, &options).await?;
+            let mut role = Role::Independent;
+            let find_graph = |digest| {
+                let (key, role) = (derive_sharing_key(&request, digest, limits), &mut role);
+                async move { sharing.join_queries(key?, role).await }
+            };
+            let PinnedPlan { source, catalog_time, snapshots, tables, listing_grants } =
+                planner.plan_query(&request, &options, find_graph).await?;
             let parameters = request.parameters.iter().map(ToString::to_string).collect();
-            let reused = result_index.look_up_stages(&stages, class, user).await;
-            let graph = stages.encode_remainder(&schema, &reused)?;
-            Ok((graph, parameters, catalog_time, snapshots, tables, listing_grants))
+            let graph = match source {
+                PlanSource::Planned(stages, schema) => {
+                    let reused = result_index.look_up_stages(&stages, class, user).await;
+                    stages.encode_remainder(&schema, &reused)?
+                }
+                PlanSource::Reused(graph) => graph,
+            };
+            Ok((graph, role, parameters, catalog_time, snapshots, tables, listing_grants))
         };
-        let (graph, parameters, catalog_time, snapshots, tables, listing_grants) =
+        let (graph, role, parameters, catalog_time, snapshots, tables, listing_grants) =
             self.run_planning(request, plan).await?;
         let graph = self.plan_memory.admit_graph(graph, class, is_memory_short())?;
+        let role = role.defer_to_peers(&graph).await;
         let header = QueryHeader {
             query_id,
             user: session.get_user().to_owned(),
@@ -424,11 +443,12 @@ impl NodeService {
             // A query that ran for longer would expire without an outcome.
             statement_timeout: Some(self.limiter.get_run_time(&session).min(retention)),
             takeover_timeout: session.get_takeover_timeout(),
+            followed_key: role.get_followed_key(),
         };
         let planning_time = started_at.elapsed();
         let times = PlanningTimes::new(catalog_time, planning_time);
         let submission = Submission { header: Arc::new(header), graph, is_keyed, planning_time };
-        Ok(PlannedSubmission { submission, times, started_at })
+        Ok(PlannedSubmission { submission, times, started_at, role })
     }
 
     fn describe_progress(&self, user: &str, progress: &Progress) -> QueryStatus {

@@ -12,12 +12,16 @@ mod queue;
 mod tests;
 
 use shoal_core::{Error, ErrorKind, Result, WorkloadClass, derive_user_key};
+use shoal_ledger::QueryHeader;
 
 pub(crate) use self::queue::QueryQueue;
 use crate::Mechanism;
 use crate::context::Context;
 use crate::costs::Work;
 use crate::peers::count_threads;
+
+/// Bounds the memory of the queries that wait for identical ones.
+const MAX_DRIVER_COUNT: usize = 2048;
 
 /// A query that asks to be admitted.
 #[derive(Clone, Debug)]
@@ -61,6 +65,22 @@ pub(crate) fn check_admission(
         let class = request.class.get_name();
         metrics::counter!("shoal_queries_refused_total", "class" => class).increment(1);
     })
+}
+
+/// Returns the key of the query whose outcome `header` waits for, at no cost to the queues. The queries of
+/// a user with `max_queries` are counted in those queues, so each of them runs.
+pub(crate) fn find_followed_key(context: &Context, header: &QueryHeader) -> Option<u128> {
+    let is_limited = context.options.user_query_limits.contains_key(&header.user);
+    header.followed_key.filter(|_| !is_limited).map(u128::from_be_bytes)
+}
+
+/// Returns the busy error if a node that drives `driver_count` queries has no room for a follower.
+pub(crate) fn check_follower_count(driver_count: usize) -> Result<()> {
+    if driver_count < MAX_DRIVER_COUNT {
+        return Ok(());
+    }
+    let message = format!("the node is busy: it drives {driver_count} queries");
+    Err(Error::new(ErrorKind::Busy, message))
 }
 
 fn check_user_limit(context: &Context, queues: &QueryQueues, user: &str) -> Result<()> {

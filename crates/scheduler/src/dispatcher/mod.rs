@@ -107,6 +107,8 @@ impl Dispatcher {
     /// Sends the first offers. The nodes without one must know of a heavy query too, and of one
     /// that counts against `max_queries`, because each admits by the queries that it knows.
     pub(crate) fn start(&mut self, context: &mut Context) {
+        (self.progressed_at, self.next_tick_at) =
+            (context.now, Some(context.now + MIN_TICK_INTERVAL));
         let group = context.peers.get_eligible(self.policy.group);
         let group_seconds =
             context.costs.estimate_query_seconds(self.label.work) / count_threads(group) as f64;

@@ -133,6 +133,7 @@ fn create_header(class: WorkloadClass) -> QueryHeader {
         statement_timeout: None,
         listing_grants: Default::default(),
         takeover_timeout: None,
+        followed_key: None,
     }
 }
 

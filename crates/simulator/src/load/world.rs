@@ -463,6 +463,7 @@ impl LoadWorld {
             Action::Notify(_, Err(_))
             | Action::ImportOutput(..)
             | Action::RecordProfile(..)
+            | Action::AwaitSharedOutcome(..)
             | Action::RecordUnconfirmedCommit(..) => {}
         }
     }

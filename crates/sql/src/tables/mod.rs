@@ -92,6 +92,12 @@ pub trait TableResolver: Send + Sync {
         false
     }
 
+    /// Returns a digest of all that the rows of `table` depend on. A query that scans a table without one
+    /// uses no template and shares no result.
+    fn find_table_digest(&self, _table: &dyn TableProvider) -> Option<u128> {
+        None
+    }
+
     /// Fails if the optimised `plan` uses a part of a table that cannot be read.
     fn check_plan(&self, _plan: &LogicalPlan) -> Result<()> {
         Ok(())

@@ -1,0 +1,136 @@
+"""Identical queries run once, and each keeps its own ID, grants, cancellation and log row."""
+
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+import requests
+
+from support.local_nodes import PASSWORD, LocalNodes, call_api, run_query, submit_query
+from support.nodes import TIMEOUT_SECONDS, get_metric, wait_until
+
+#: Enough bytes for a query to ask other nodes whether they run it.
+ROW_COUNT, FILE_COUNT = 500_000, 10
+#: It has no aggregate, whose partial results a cache would hold.
+SQL = "SELECT x FROM db.numbers WHERE x % 200000 = 1"
+EXPECTED_TOTAL = FILE_COUNT * sum(range(1, ROW_COUNT, 200_000))
+
+
+@pytest.fixture
+def cluster(binary_directory, tmp_path, monkeypatch):
+    monkeypatch.delenv("SHOAL_TEST_SWITCH")
+    with LocalNodes(binary_directory, tmp_path) as cluster:
+        cluster.write_table("db.numbers", {"x": pa.arange(0, ROW_COUNT)}, FILE_COUNT)
+        cluster.write_table("db.small", {"x": [0, 1]})
+        yield cluster
+
+
+def count_shared_queries(nodes):
+    return sum(get_metric(node, "shoal_queries_shared_total") for node in nodes)
+
+
+def fetch_total(node, query_id):
+    return sum(x for (x,) in run_query(node, f"SELECT * FROM query_result('{query_id}')"))
+
+
+def get_state(node, query_id):
+    return call_api(node, f"/v1/queries/{query_id}").json()["state"]
+
+
+def cancel_query(node, query_id):
+    url = f"http://{node['http']}/v1/queries/{query_id}"
+    assert requests.delete(url, auth=("analyst", PASSWORD), timeout=TIMEOUT_SECONDS).ok
+
+
+def test_burst_at_all_nodes_is_shared(cluster):
+    nodes = [cluster.start_node() for _ in range(3)]
+    cluster.wait_for_members()
+    with ThreadPoolExecutor(30) as pool:
+        query_ids = list(pool.map(lambda it: submit_query(nodes[it % 3], SQL), range(90)))
+    assert {fetch_total(nodes[0], it) for it in query_ids} == {EXPECTED_TOTAL}
+    # A node whose claim times out on a busy machine runs the query too.
+    assert count_shared_queries(nodes) >= 90 - len(nodes)
+    listing = f"SELECT query_id FROM system.queries WHERE state = 'succeeded' AND query = '{SQL}'"
+    assert sorted(it for (it,) in run_query(nodes[1], listing)) == sorted(set(query_ids))
+    assert len(set(query_ids)) == 90
+
+
+@pytest.mark.parametrize("fault", ["cancel", "kill", "pause"])
+def test_followers_survive_their_leader(cluster, fault):
+    stalled = cluster.start_node("--test-switch=stall-driver")
+    nodes = [cluster.start_node() for _ in range(2)]
+    cluster.wait_for_members()
+    leader_id = submit_query(stalled, SQL)
+    cancelled_id, *follower_ids = (submit_query(nodes[it % 2], SQL) for it in range(7))
+    cancel_query(nodes[1], cancelled_id)
+    assert {get_state(nodes[0], it) for it in [leader_id, *follower_ids]} == {"running"}
+
+    if fault == "cancel":
+        cancel_query(nodes[0], leader_id)
+    else:
+        os.kill(stalled["pid"], signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
+    assert {fetch_total(nodes[0], it) for it in follower_ids} == {EXPECTED_TOTAL}
+    assert get_state(nodes[0], cancelled_id) == "cancelled"
+    assert count_shared_queries(nodes) >= len(follower_ids) - len(nodes)
+
+
+def test_followers_of_a_lost_node_are_taken_over_and_still_shared(cluster):
+    stalled, survivor = cluster.start_node("--test-switch=stall-driver"), cluster.start_node()
+    cluster.wait_for_members()
+    query_ids = [submit_query(stalled, SQL) for _ in range(8)]
+    os.kill(stalled["pid"], signal.SIGKILL)
+    assert {fetch_total(survivor, it) for it in query_ids} == {EXPECTED_TOTAL}
+    assert count_shared_queries([survivor]) > 0
+
+
+def test_follower_keeps_its_statement_timeout(cluster):
+    node = cluster.start_node("--test-switch=stall-driver")
+    sql = f"SET statement_timeout = '1s'; {SQL}"
+    with ThreadPoolExecutor() as pool:
+        errors = [pool.submit(run_query, node, sql) for _ in range(4)]
+        assert all(isinstance(it.exception(), psycopg.errors.QueryCanceled) for it in errors)
+
+
+def test_large_results_and_errors_reach_every_client(cluster):
+    node = cluster.start_node()
+    sql = "SELECT repeat('x', 1000) || x FROM db.numbers WHERE x < 300"
+    with ThreadPoolExecutor(6) as pool:
+        results = [pool.submit(run_query, node, sql) for _ in range(6)]
+        assert {len(it.result()) for it in results} == {300 * FILE_COUNT}
+        assert count_shared_queries([node]) == 0
+        errors = [
+            pool.submit(run_query, node, "SELECT 1 / min(x) FROM db.numbers") for _ in results
+        ]
+        assert all(isinstance(it.exception(), psycopg.errors.DivisionByZero) for it in errors)
+
+
+def test_queries_that_may_differ_are_not_shared(cluster):
+    node = cluster.start_node()
+    for sql in [
+        "SELECT random() FROM db.small",
+        "SELECT (SELECT gen_random_uuid()) FROM db.small",
+        "SELECT x FROM db.small WHERE x < 5 AND random() < 2",
+        "SELECT now() FROM db.small",
+        "SELECT count(*) FROM system.queries",
+        "EXPLAIN ANALYZE SELECT x FROM db.small",
+        "SET shoal.fragment_cache = off; SELECT x FROM db.small",
+    ]:
+        with psycopg.connect(f"postgresql://analyst@{node['pg']}/shoal", autocommit=True) as client:
+            for _ in range(3):
+                client.execute(sql)
+        assert count_shared_queries([node]) == 0, sql
+
+
+def test_saved_result_needs_grants_and_the_same_files(cluster):
+    cluster.write_users(anna='tables = ["db.*"]', ben='tables = ["db.*"]', carl="tables = []")
+    node, sql = cluster.start_node(), "SELECT count(*) FROM db.small"
+    assert run_query(node, sql, "anna") == [(2,)]
+    wait_until(lambda: run_query(node, sql, "ben") == [(2,)] and count_shared_queries([node]))
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        run_query(node, sql, "carl")
+    pq.write_table(pa.table({"x": [2]}), cluster.directory / "warehouse/db/small/new.parquet")
+    assert run_query(node, sql, "ben") == [(3,)]
