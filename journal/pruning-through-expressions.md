@@ -23,3 +23,8 @@ The same table of functions now decides which group keys are evaluated on interv
 
 **A wrong guess.** The first test of struct fields pruned nothing, because pyiceberg records only counts for them. Java records bounds.
 The property test found that an Iceberg partition of NaN also holds NaNs of the other sign, so floats' partition values are not evaluated.
+
+**`min`, `max` and `ORDER BY … LIMIT`.** Answering `max` from the upper bounds was rejected: Iceberg promises bounds, not values, and
+some writers round them. The *lower* bound of the newest files is safe instead. Once files wholly above a value hold enough rows, that value
+is one more filter, and the few remaining files are read. Eight manifests supply it, so planning does not grow with the table.
+`count(*)` still reads footers, since a file whose row count differs from its manifest's must be noticed.

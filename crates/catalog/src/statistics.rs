@@ -84,7 +84,10 @@ fn estimate_column(data_type: &DataType, bounds: Bounds, row_count: usize) -> Co
 }
 
 /// Returns the limits of `range` if it has any and the values of `data_type` are their own keys.
-fn decode_range(range: KeyRange, data_type: &DataType) -> Option<(ScalarValue, ScalarValue)> {
+pub(crate) fn decode_range(
+    range: KeyRange,
+    data_type: &DataType,
+) -> Option<(ScalarValue, ScalarValue)> {
     let decode_key = |key: Key| {
         Some(match data_type {
             _ if key == Key::MIN || key == Key::MAX => return None,

@@ -14,6 +14,7 @@ pub mod datetime;
 pub mod deadline;
 pub mod decimals;
 pub mod error;
+pub mod extreme_rows;
 pub mod fallibility;
 pub mod fallible;
 pub mod field_names;

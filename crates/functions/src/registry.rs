@@ -18,6 +18,7 @@ use crate::{
 
 const KERNELS: &[Kernel] = &[
     IDENTITY,
+    crate::extreme_rows::HINT,
     buckets::OF_FLOAT,
     buckets::OF_THRESHOLDS,
     bytes::FORMAT,

@@ -178,3 +178,55 @@ def test_filter_reads_only_the_matching_files(warehouse, daily_tables, zone, sou
     plan = "\n".join(it for (it,) in warehouse.run_query(f"EXPLAIN ANALYZE {sql}"))
     assert max(map(int, re.findall(r"Stage \d+: (\d+) task", plan))) == file_count, plan
     assert warehouse.run_query(sql) == [(file_count,)]
+
+
+@pytest.mark.parametrize(
+    ("sql", "file_count", "expected"),
+    [
+        ("SELECT max(id) FROM db.scans", 1, [(59,)]),
+        ("SELECT min(id), max(d)::text FROM db.scans", 2, [(0, "2024-02-29")]),
+        ("SELECT max(id), count(*) FROM db.scans", 60, [(59, 60)]),
+        ("SELECT max(id) FROM db.scans WHERE d < '2024-01-11'", 1, [(9,)]),
+        ("SELECT max(id) FROM db.scans WHERE id % 7 = 0", 60, [(56,)]),
+        ("SELECT max(id) FILTER (WHERE id < 9) FROM db.scans", 60, [(8,)]),
+        ("SELECT max(-id) FROM db.scans", 60, [(0,)]),
+        ("SELECT id FROM db.scans ORDER BY tz DESC LIMIT 2 OFFSET 1", 3, [(58,), (57,)]),
+        (
+            "SELECT n FROM (SELECT id n, id * 2 FROM db.scans) t WHERE n > 4 ORDER BY n LIMIT 1",
+            1,
+            [(5,)],
+        ),
+    ],
+)
+def test_extreme_values_read_only_their_files(warehouse, daily_tables, sql, file_count, expected):
+    warehouse.connection.execute("SET shoal.fragment_cache = off")
+    plan = "\n".join(it for (it,) in warehouse.run_query(f"EXPLAIN ANALYZE {sql}"))
+    assert max(map(int, re.findall(r"Stage \d+: (\d+) task", plan))) <= file_count, plan
+    assert warehouse.run_query(sql) == expected
+
+
+def test_random_limits_keep_every_needed_row(warehouse):
+    rng = random.Random(1)
+    table = warehouse.create_table("limits", pa.schema({"id": pa.int64(), "v": pa.int64()}))
+    rows = []
+    for _ in range(12):
+        start, has_nulls = rng.randrange(100), rng.random() < 0.3
+        values = [
+            None if has_nulls and rng.random() < 0.5 else start + rng.randrange(9) for _ in range(4)
+        ]
+        new_rows = [{"id": len(rows) + index, "v": it} for index, it in enumerate(values)]
+        table.append(pa.Table.from_pylist(new_rows, table.schema().as_arrow()))
+        rows += new_rows
+    warehouse.publish_table(table)
+    warehouse.write_file("db/limits_reference/0.parquet", pa.Table.from_pylist(rows))
+    for _ in range(150):
+        bound = rng.randrange(100)
+        condition = rng.choice(
+            ["true", f"v < {bound}", f"v <> {bound}", f"id >= {bound // 2}", "v IS NOT NULL"]
+        )
+        order = f"{rng.choice(['ASC', 'DESC'])} NULLS {rng.choice(['FIRST', 'LAST'])}"
+        limit = rng.randrange(1, 20)
+        top_rows = f"SELECT id FROM {{}} WHERE {condition} ORDER BY v {order}, id LIMIT {limit}"
+        for sql in (top_rows, f"SELECT min(v), max(v) FROM {{}} WHERE {condition}"):
+            expected = warehouse.run_query(sql.format("db.limits_reference"))
+            assert warehouse.run_query(sql.format("db.limits")) == expected, sql

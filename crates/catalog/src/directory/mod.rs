@@ -170,6 +170,10 @@ impl Directory {
     pub(crate) fn plan_scan(&self, plan: &mut ScanPlan) -> Result<()> {
         self.conflicts.iter().try_for_each(|conflict| conflict.check_columns(&plan.spec.schema))?;
         plan.spec.name_mapping = self.name_mapping.clone();
+        if let Some(mut finder) = plan.filters.create_threshold_finder(&self.schema) {
+            finder.add_files(&self.bounds, |index| self.files[index].summary.row_count);
+            plan.filters.conjuncts.extend(finder.create_filter());
+        }
         let predicate =
             compile_filters(&plan.filters.conjuncts, &self.schema, &self.bucket_dimensions);
         let ids: Vec<_> =

@@ -54,7 +54,7 @@ pub(super) struct DataFile {
     pub url: Arc<str>,
     size: u64,
     pub row_count: u64,
-    trusted_row_count: Option<u64>,
+    pub trusted_row_count: Option<u64>,
     pub scope: Scope,
     group_id: Option<NonZeroU64>,
     /// The offsets, other than 0, at which the file's splits start.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::Statistics;
+use futures::future::try_join;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use shoal_core::{Result, TableVersion};
 use shoal_scan::{ScanSpec, contains_field_id, get_field_id};
@@ -24,6 +25,9 @@ const MAX_CONCURRENT_MANIFEST_LOADS: usize = 64;
 
 /// The first manifest usually satisfies a limit, so further loads would be wasted.
 const MAX_CONCURRENT_MANIFEST_LOADS_WITH_LIMIT: usize = 2;
+
+/// The manifests whose files may bound `ORDER BY … LIMIT`, `min` or `max`.
+const THRESHOLD_MANIFEST_COUNT: usize = 8;
 
 /// Limits [`shoal_scan::Split::column_bounds`], of which each takes up to 20 bytes in a query's graph.
 const MAX_CHECKED_COLUMNS: usize = 4;
@@ -87,12 +91,31 @@ impl PinnedSnapshot {
         plan.spec.name_mapping = self.metadata.name_mapping.clone();
         plan.spec.name_mapping_conflict = self.metadata.name_mapping_conflict.clone();
         plan.spec.defaults = self.schema.defaults.clone();
-        let predicate = self.compile_predicate(plan, &list.column_types);
-        let (data_indexes, delete_indexes) = select_manifests(list, &predicate);
-        let delete_manifests: Vec<_> = self
-            .load_manifests(list, delete_indexes, MAX_CONCURRENT_MANIFEST_LOADS)
-            .try_collect()
+        let indexed_schema = select_indexed_columns(&plan.filters.schema, &list.column_types);
+        let dimensions = self.metadata.get_bucket_dimensions(&list.column_types);
+        if let Some(mut finder) = plan.filters.create_threshold_finder(&indexed_schema) {
+            let predicate = compile_filters(&plan.filters.conjuncts, &indexed_schema, &dimensions);
+            let (data_indexes, delete_indexes) = select_manifests(list, &predicate);
+            let data_indexes =
+                finder.choose_containers(&list.bounds, &data_indexes, THRESHOLD_MANIFEST_COUNT);
+            let (data_manifests, delete_manifests) = try_join(
+                self.load_all_manifests(list, data_indexes),
+                self.load_all_manifests(list, delete_indexes),
+            )
             .await?;
+            let mut deletes = DeleteIndex::new(&delete_manifests, &self.metadata.directories);
+            for manifest in &data_manifests {
+                finder.add_files(&manifest.bounds, |index| {
+                    let file = &manifest.files[index];
+                    let is_whole = deletes.find_deletes(file).is_ok_and(|it| it.is_empty());
+                    file.trusted_row_count.filter(|_| is_whole).unwrap_or(0)
+                });
+            }
+            plan.filters.conjuncts.extend(finder.create_filter());
+        }
+        let predicate = compile_filters(&plan.filters.conjuncts, &indexed_schema, &dimensions);
+        let (data_indexes, delete_indexes) = select_manifests(list, &predicate);
+        let delete_manifests = self.load_all_manifests(list, delete_indexes).await?;
         if !delete_manifests.is_empty() {
             plan.spec.table_directories = self.metadata.directories.clone();
         }
@@ -140,19 +163,12 @@ impl PinnedSnapshot {
         Ok(())
     }
 
-    fn compile_predicate(&self, plan: &ScanPlan, column_types: &ColumnTypes) -> Predicate {
-        // A rollback to before a `CREATE OR REPLACE TABLE` keeps the replacement's schema.
-        let is_indexed = |field: &Field| {
-            let indexed_type = get_field_id(field).and_then(|id| column_types.get(&id));
-            indexed_type.is_some_and(|indexed_type| has_same_keys(indexed_type, field.data_type()))
-        };
-        let columns = plan.filters.schema.fields().iter().filter(|field| is_indexed(field));
-        let schema = Schema::new(Vec::from_iter(columns.cloned()));
-        compile_filters(
-            &plan.filters.conjuncts,
-            &schema,
-            &self.metadata.get_bucket_dimensions(column_types),
-        )
+    async fn load_all_manifests(
+        &self,
+        list: &ManifestList,
+        indexes: Vec<usize>,
+    ) -> Result<Vec<Arc<Manifest>>> {
+        self.load_manifests(list, indexes, MAX_CONCURRENT_MANIFEST_LOADS).try_collect().await
     }
 
     fn load_manifests(
@@ -198,6 +214,16 @@ impl PinnedSnapshot {
         spec.key_columns = Arc::new(Schema::new(columns));
         Ok(())
     }
+}
+
+/// A rollback to before a `CREATE OR REPLACE TABLE` keeps the replacement's schema, so the bounds may be
+/// of other types.
+fn select_indexed_columns(schema: &Schema, column_types: &ColumnTypes) -> Schema {
+    let is_indexed = |field: &Field| {
+        let indexed_type = get_field_id(field).and_then(|id| column_types.get(&id));
+        indexed_type.is_some_and(|indexed_type| has_same_keys(indexed_type, field.data_type()))
+    };
+    Schema::new(Vec::from_iter(schema.fields().iter().filter(|it| is_indexed(it)).cloned()))
 }
 
 /// Returns the indexes of the data manifests that may match `predicate`, and of the delete manifests

@@ -12,6 +12,7 @@ mod partition_filter;
 mod predicate;
 mod scan_filters;
 mod struct_fields;
+mod thresholds;
 
 pub(crate) use bounds::{Bounds, BoundsIndex, BoundsIndexBuilder, Dimension};
 pub(crate) use compiler::compile_filters;
@@ -22,3 +23,4 @@ pub(crate) use key::{
 pub(crate) use partition_filter::PartitionFilter;
 pub(crate) use predicate::Predicate;
 pub(crate) use scan_filters::{ScanFilters, create_row_predicate};
+use thresholds::ThresholdFinder;

@@ -8,16 +8,18 @@ use datafusion::logical_expr::expr_rewriter::unnormalize_col;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use datafusion::physical_expr::PhysicalExprRef;
+use shoal_functions::extreme_rows::ExtremeRows;
 
-use super::PartitionFilter;
 use super::implied_ranges::derive_ranges;
 use super::struct_fields::flatten_fields;
+use super::{PartitionFilter, ThresholdFinder};
 
 pub(crate) struct ScanFilters {
     /// The filters and the ranges that they imply, over `schema`.
     pub conjuncts: Vec<Expr>,
     /// The scan's columns, and the fields of structs that the filters read.
     pub schema: Schema,
+    pub extreme_rows: Option<ExtremeRows>,
     pub partition_filters: Vec<PartitionFilter>,
     /// For row groups, pages and rows.
     pub row_predicate: Option<PhysicalExprRef>,
@@ -31,6 +33,9 @@ impl ScanFilters {
         output_schema: &SchemaRef,
         are_all_values_exact: bool,
     ) -> Result<Self> {
+        let extreme_rows = filters.iter().find_map(ExtremeRows::parse_filter);
+        let filters = filters.iter().filter(|it| ExtremeRows::parse_filter(it).is_none());
+        let filters = &Vec::from_iter(filters.cloned());
         let (mut conjuncts, schema) = flatten_fields(filters, output_schema);
         let mut computed = Vec::new();
         for filter in conjuncts.iter().filter(|filter| has_computation(filter)) {
@@ -42,7 +47,12 @@ impl ScanFilters {
         let row_predicate =
             create_row_predicate(session, ranges.iter().chain(filters), output_schema)?;
         conjuncts.extend(ranges);
-        Ok(Self { conjuncts, schema, partition_filters, row_predicate })
+        Ok(Self { conjuncts, schema, extreme_rows, partition_filters, row_predicate })
+    }
+
+    /// `schema` has the columns whose bounds are indexed.
+    pub(crate) fn create_threshold_finder(&self, schema: &Schema) -> Option<ThresholdFinder> {
+        ThresholdFinder::new(self.extreme_rows.as_ref()?, &self.conjuncts, schema)
     }
 }
 
@@ -73,6 +83,7 @@ pub(crate) fn create_row_predicate<'a>(
             Ok(matches!(expr, Expr::ScalarSubquery(_) | Expr::InSubquery(_) | Expr::Exists(_)))
         };
         !filter.is_volatile()
+            && ExtremeRows::parse_filter(filter).is_none()
             && matches!(filter.exists(is_subquery), Ok(false))
             && filter.column_refs().iter().all(|it| schema.index_of(&it.name).is_ok())
     };

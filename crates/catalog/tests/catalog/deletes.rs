@@ -4,11 +4,16 @@ use std::fs;
 use std::ops::Range;
 use std::sync::Arc;
 
+use apache_avro::types::Value as Avro;
 use arrow::array::{ArrayRef, Int32Array, Int64Array, RecordBatch, StringArray, StructArray};
 use arrow::datatypes::DataType;
+use datafusion::catalog::TableProvider;
+use datafusion::prelude::{SessionContext, col};
 use roaring::RoaringTreemap;
 use serde_json::json;
 use shoal_core::ErrorKind;
+use shoal_functions::extreme_rows::ExtremeRows;
+use shoal_scan::TableScanExec;
 
 use crate::warehouse::{Warehouse, assert_error, plan_splits, run_query};
 use crate::writer::{Entry, NewManifest, Summary, TableWriter, create_batch, create_field};
@@ -99,6 +104,32 @@ async fn limit_does_not_count_on_files_that_have_deletes() {
     let deletes = write_positions(&writer, "p", &[(&emptied, 0), (&emptied, 1)]);
     writer.append_files(vec![Entry { referenced_data_file: Some(emptied.path), ..deletes }]);
     assert_eq!(warehouse.run_query("t", "SELECT id FROM t LIMIT 2").await.unwrap(), ["2", "3"]);
+}
+
+#[tokio::test]
+async fn greatest_values_are_not_bounded_by_files_that_have_deletes() {
+    let (warehouse, mut writer) = create_table().await;
+    let [lowest, middle, emptied] = [0, 2, 4].map(|start: i32| {
+        let encode_bound = |id: i32| vec![(1, Avro::Bytes(id.to_le_bytes().into()))];
+        Entry {
+            lower_bounds: encode_bound(start),
+            upper_bounds: encode_bound(start + 1),
+            null_counts: vec![(1, Avro::Long(0))],
+            ..write_ids(&writer, &start.to_string(), start..start + 2)
+        }
+    });
+    writer.append_files(vec![lowest, middle.clone(), emptied.clone()]);
+    let deletes = write_positions(&writer, "p", &[(&emptied, 0), (&emptied, 1)]);
+    writer
+        .append_files(vec![Entry { referenced_data_file: Some(emptied.path.clone()), ..deletes }]);
+    let hint = ExtremeRows { row_count: 2, orders: vec![col("id").sort(false, true)] };
+
+    let table = warehouse.load_table("t").await.unwrap();
+    let (state, filters) = (SessionContext::new().state(), [hint.create_filter().unwrap()]);
+    let scan = table.scan(&state, None, &filters, None).await.unwrap();
+
+    let splits = scan.downcast_ref::<TableScanExec>().unwrap().get_splits();
+    assert_eq!(Vec::from_iter(splits.iter().map(|it| &*it.url)), [&middle.path, &emptied.path]);
 }
 
 /// DuckDB records such deletes under the current spec, with the data file's partition values.

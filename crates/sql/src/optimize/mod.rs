@@ -3,6 +3,7 @@
 mod coercion;
 mod cross_joins;
 mod deadline;
+mod extreme_rows;
 mod full_joins;
 pub(crate) mod guards;
 mod pattern_tests;

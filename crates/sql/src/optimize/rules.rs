@@ -33,6 +33,7 @@ use itertools::Itertools;
 use super::coercion::BoundedTypeCoercion;
 use super::cross_joins::PullUpCrossJoins;
 use super::deadline::{BoundedRule, CheckDeadline};
+use super::extreme_rows::HintExtremeRows;
 use super::full_joins::SplitUnmatchedFullJoins;
 use super::guards::dependencies::RemoveFalseDependencies;
 use super::guards::filter_pushdown::GuardedPushDownFilter;
@@ -95,6 +96,7 @@ pub(crate) fn create_logical_rules() -> Vec<LogicalRule> {
         Arc::new(OptimizeProjections::new()),
         Arc::new(ProjectVolatileCalls),
         Arc::new(RenameJoinKeys),
+        Arc::new(HintExtremeRows),
     ];
     rules.into_iter().map(|rule| Arc::new(BoundedRule(rule)) as LogicalRule).collect()
 }
