@@ -7,13 +7,16 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::datatypes::DataType;
 use bytes::Bytes;
+use parquet::file::metadata::RowGroupMetaData;
 use quick_cache::sync::{Cache, DefaultLifecycle, GuardResult, PlaceholderGuard};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 use shoal_core::Result;
-use shoal_vector::Vector;
+use shoal_vector::{CodedVector, ValueIndex, Vector};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed, xxh3_128_with_seed};
 
+use crate::decoder::choose_segment_row_count;
 use crate::deletes::{DecodedDeletes, DeleteMask};
 use crate::footer::Footer;
 use crate::fragment_cache::{CachedResult, SharedIndex, measure_result};
@@ -80,6 +83,7 @@ pub(crate) struct DerivedKey {
 enum Key {
     Column(ColumnKey),
     Derived(DerivedKey),
+    ValueIndex(ColumnKey),
     Footer(FileKey),
     Chunk(FileKey, Range<u64>),
     /// A hash of everything that the decoded deletes depend on.
@@ -96,20 +100,50 @@ enum Key {
 #[derive(Clone)]
 enum Entry {
     Vectors(CachedVectors),
+    /// `None` if the column is not worth an index.
+    ValueIndex(Option<Arc<ValueIndex>>),
     Footer(Arc<Footer>),
     Chunk(Bytes),
     Deletes(Arc<DecodedDeletes>),
     Masks(Vec<Arc<DeleteMask>>),
     Result(CachedResult),
-    Index { index: SharedIndex, memory_bytes: usize },
-    JoinTables { tables: Arc<dyn Any + Send + Sync>, memory_bytes: usize },
+    Index {
+        index: SharedIndex,
+        memory_bytes: usize,
+    },
+    JoinTables {
+        tables: Arc<dyn Any + Send + Sync>,
+        memory_bytes: usize,
+    },
 }
 
-/// One vector for each segment.
+/// One vector for each segment, except that a constant has one for all segments but the last.
 #[derive(Clone)]
 pub(crate) struct CachedVectors {
     pub(crate) vectors: Arc<[Vector]>,
     pub(crate) memory_bytes: usize,
+}
+
+impl CachedVectors {
+    /// Repeats an integer in all rows of `row_group`. Returns `None` if it has no code.
+    pub(crate) fn from_constant(
+        data_type: &DataType,
+        value: i64,
+        row_group: &RowGroupMetaData,
+    ) -> Option<Self> {
+        let (row_count, step) =
+            (row_group.num_rows() as usize, choose_segment_row_count(row_group));
+        let repeat_value = |row_count| {
+            CodedVector::repeat_integer(data_type.clone(), value, row_count).map(Vector::Coded)
+        };
+        let vectors = [repeat_value(step)?, repeat_value((row_count - 1) % step + 1)?];
+        Some(Self { vectors: Arc::new(vectors), memory_bytes: 0 })
+    }
+
+    /// Returns the vector of one of the row group's `segment_count` segments.
+    pub(crate) fn get_vector(&self, segment_index: usize, segment_count: usize) -> &Vector {
+        &self.vectors[(segment_index + self.vectors.len()).saturating_sub(segment_count)]
+    }
 }
 
 /// Retains the vectors of a column while it is decoded.
@@ -161,6 +195,7 @@ impl Weighter<Key, Entry> for EntryWeighter {
     fn weight(&self, _: &Key, entry: &Entry) -> u64 {
         let content_bytes = match entry {
             Entry::Vectors(vectors) => vectors.memory_bytes,
+            Entry::ValueIndex(index) => index.as_ref().map_or(0, |it| it.get_memory_bytes()),
             Entry::Footer(footer) => footer.memory_bytes,
             Entry::Chunk(chunk) => chunk.len(),
             Entry::JoinTables { memory_bytes, .. } | Entry::Index { memory_bytes, .. } => {
@@ -238,6 +273,28 @@ impl ScanCache {
         self.entries
             .insert(Key::Derived(key), Entry::Vectors(CachedVectors { vectors, memory_bytes }));
         Ok(vector)
+    }
+
+    /// The inner `None` means that the column is not worth an index.
+    pub(crate) fn get_value_index(&self, key: ColumnKey) -> Option<Option<Arc<ValueIndex>>> {
+        match self.entries.get(&Key::ValueIndex(key))? {
+            Entry::ValueIndex(index) => Some(index),
+            _ => unreachable!("a value index key holds another kind of entry"),
+        }
+    }
+
+    /// Caches what `build` returns, unless the index is cached or another thread is building it.
+    pub(crate) fn try_insert_value_index(
+        &self,
+        key: ColumnKey,
+        build: impl FnOnce() -> Option<Option<Arc<ValueIndex>>>,
+    ) {
+        let lookup = self.entries.get_value_or_guard(&Key::ValueIndex(key), Some(Duration::ZERO));
+        if let GuardResult::Guard(guard) = lookup
+            && let Some(index) = build()
+        {
+            guard.insert(Entry::ValueIndex(index)).ok();
+        }
     }
 
     pub(crate) fn get_result(&self, key: u128) -> Option<CachedResult> {

@@ -28,6 +28,7 @@ use crate::fragment_cache::ReuseHistory;
 use crate::int96::declare_zones;
 use crate::memory::wait_for_room;
 use crate::sharing::{SMALL_FILE_BYTES, SharedColumn, SmallFile, WeakMap};
+use crate::value_lookup::BuildBudget;
 
 const MAX_LOADED_BYTES: u64 = 64 << 20;
 
@@ -47,6 +48,7 @@ pub struct ScanContext {
     /// A random number that distinguishes this process from earlier users of its disk cache.
     pub(crate) instance_id: u64,
     pub(crate) history: ReuseHistory,
+    pub(crate) index_budget: BuildBudget,
     pub(crate) schemas: FileSchemaInterner,
     pub(crate) counters: Counters,
 }
@@ -69,6 +71,7 @@ impl ScanContext {
             damaged_files: Arc::default(),
             instance_id: RandomState::new().hash_one(()),
             history: ReuseHistory::default(),
+            index_budget: BuildBudget::default(),
             schemas: FileSchemaInterner::default(),
             counters: Counters::new(),
         }
@@ -233,9 +236,12 @@ pub(crate) struct Counters {
     pub(crate) fetched_bytes: Counter,
     pub(crate) requests: Counter,
     pub(crate) pruned_row_groups: Counter,
+    pub(crate) index_builds: Counter,
     pub(crate) deleted_rows: Counter,
     /// Delete files and deletion vectors that were decoded because they were not cached.
     pub(crate) delete_loads: Counter,
+    /// Rows whose keys were looked up among equality deletes.
+    pub(crate) delete_tests: Counter,
     pub(crate) footer_hits: Counter,
     pub(crate) footer_misses: Counter,
     pub(crate) chunk_hits: Counter,
@@ -259,8 +265,10 @@ impl Counters {
             fetched_bytes: counter!("shoal_scan_fetched_bytes_total"),
             requests: counter!("shoal_scan_requests_total"),
             pruned_row_groups: counter!("shoal_scan_pruned_row_groups_total"),
+            index_builds: counter!("shoal_scan_value_index_builds_total"),
             deleted_rows: counter!("shoal_scan_deleted_rows_total"),
             delete_loads: counter!("shoal_scan_delete_loads_total"),
+            delete_tests: counter!("shoal_scan_delete_tests_total"),
             footer_hits: counter!("shoal_scan_cache_hits_total", "entry" => "footer"),
             footer_misses: counter!("shoal_scan_cache_misses_total", "entry" => "footer"),
             chunk_hits: counter!("shoal_scan_cache_hits_total", "entry" => "chunk"),

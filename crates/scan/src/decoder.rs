@@ -4,13 +4,13 @@ use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, BooleanArray};
 use arrow::error::ArrowError;
 use futures::future::try_join_all;
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowSelector};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::RowGroupMetaData;
-use shoal_vector::{CodedVector, Selection, Values, Vector};
+use shoal_vector::{CodedVector, Codes, Selection, Values, Vector};
 
 use crate::cache::{CachedVectors, ColumnCollector};
 use crate::conversion::Converter;
@@ -21,10 +21,10 @@ use crate::page_stream::PageStream;
 use crate::projection::ProjectedColumn;
 use crate::pruning::find_integer_bounds;
 use crate::row_group::{LoadedRowGroup, SelectedRowGroup, measure_chunks};
-use crate::{ScanContext, ScanSpec, Segment, Split};
+use crate::{RowOrigin, ScanContext, ScanSpec, Segment, Split};
 
 /// A segment's vectors fit the L2 cache, and decoding them takes a few milliseconds.
-const MAX_SEGMENT_ROW_COUNT: u64 = 32 << 10;
+pub(crate) const MAX_SEGMENT_ROW_COUNT: usize = 32 << 10;
 /// A row group of wide rows has smaller segments, of about this size before compression.
 const MAX_SEGMENT_BYTES: u64 = 16 << 20;
 /// Lists of repeated values have far more elements than encoded bytes.
@@ -36,7 +36,9 @@ pub(crate) struct RowGroupDecoder {
     readers: Vec<ColumnReader>,
     streams: Vec<PageStream>,
     segment_row_count: usize,
-    segment_index: usize,
+    segment_count: usize,
+    /// The index of the next segment.
+    pub(crate) segment_index: usize,
     /// The positions in the file of the rows that remain.
     positions: Range<u64>,
     /// The size of the vectors in all collectors.
@@ -111,6 +113,8 @@ impl RowGroupDecoder {
         };
         Ok(Self {
             positions: get_position(segments.start)..get_position(segments.end),
+            segment_count: (row_group.get_metadata().num_rows() as usize)
+                .div_ceil(segment_row_count),
             loaded,
             readers,
             streams,
@@ -159,40 +163,48 @@ impl RowGroupDecoder {
         let read_vector = |index| self.read_vector(context, &converter, index, row_count);
         let mut columns = (0..column_count).map(read_vector).collect::<Result<Vec<_>>>()?;
         let keys = columns.split_off(spec.schema.fields().len());
-        let mut segment = Segment {
-            row_group: Some(self.loaded.row_group.key),
-            index: self.segment_index,
-            split_index: self.loaded.row_group.split_index,
-            first_position: start,
-            columns,
-            selection: Selection::new(row_count),
-        };
+        let (row_group, segment_index) = (&self.loaded.row_group, self.segment_index);
         self.segment_index += 1;
 
-        if let Some(row_filter) = &self.loaded.row_group.row_filter {
-            let live_rows = row_filter.select_live_rows(
-                segment.index,
+        let mut live_rows = None;
+        if let Some(row_filter) = &row_group.row_filter {
+            live_rows = row_filter.select_live_rows(
+                segment_index,
                 positions,
                 spec.key_columns.fields(),
                 &keys,
             )?;
-            if let Some(is_live) = &live_rows {
-                segment
-                    .selection
-                    .retain_true(&Vector::from_array(&(Arc::new(is_live.clone()) as ArrayRef)))?;
+            context.counters.delete_tests.increment(keys.first().map_or(0, |_| row_count as u64));
+            self.live_rows.push(live_rows.clone());
+            if self.is_finished() && row_group.pages.is_none() {
+                row_filter.publish_mask(context, row_group.key, mem::take(&mut self.live_rows));
             }
-            self.live_rows.push(live_rows);
-            if self.is_finished() && self.loaded.row_group.pages.is_none() {
-                row_filter.publish_mask(
-                    context,
-                    self.loaded.row_group.key,
-                    mem::take(&mut self.live_rows),
-                );
-            }
-            let deleted_count = row_count - segment.selection.get_selected_count();
+            let deleted_count = live_rows.as_ref().map_or(0, BooleanArray::false_count);
             context.counters.deleted_rows.increment(deleted_count as u64);
         }
-        Ok(segment)
+        let mut origin =
+            RowOrigin { split_index: row_group.split_index, first_position: start, indices: None };
+        let Some(matches) = &row_group.matches else {
+            let selection =
+                live_rows.map_or(Selection::new(row_count), |it| Selection::from_bits(it.values()));
+            return Ok(Segment::new(
+                Some((row_group.key, segment_index)),
+                origin,
+                columns,
+                selection,
+            ));
+        };
+        let first_row = segment_index * self.segment_row_count;
+        let rows = &matches.rows[matches.rows.partition_point(|&it| (it as usize) < first_row)..];
+        let rows = (rows.iter().map(|&row| row - first_row as u32))
+            .take_while(|&row| (row as usize) < row_count)
+            .filter(|&row| live_rows.as_ref().is_none_or(|it| it.value(row as usize)));
+        let rows = Codes::from(Vec::from_iter(rows));
+        let columns = columns.iter().map(|column| column.take_rows(&rows));
+        let columns = columns.collect::<Result<_, _>>()?;
+        let selection = Selection::new(rows.get_count());
+        origin.indices = Some(rows);
+        Ok(Segment::new(None, origin, columns, selection))
     }
 
     /// Returns the current segment of one of the projection's columns.
@@ -203,12 +215,13 @@ impl RowGroupDecoder {
         column_index: usize,
         row_count: usize,
     ) -> Result<Vector> {
-        let ColumnDecoder { direct_reader, array_reader, collector } = match &mut self.readers
-            [column_index]
-        {
-            ColumnReader::Cached(cached) => return Ok(cached.vectors[self.segment_index].clone()),
-            ColumnReader::Decoding(decoder) => decoder,
-        };
+        let ColumnDecoder { direct_reader, array_reader, collector } =
+            match &mut self.readers[column_index] {
+                ColumnReader::Cached(cached) => {
+                    return Ok(cached.get_vector(self.segment_index, self.segment_count).clone());
+                }
+                ColumnReader::Decoding(decoder) => decoder,
+            };
         let row_group = &self.loaded.row_group;
         let column = &row_group.projection.columns[column_index];
         let vector = match direct_reader.as_mut().and_then(|it| it.read_vector(row_count)) {
@@ -287,7 +300,7 @@ fn check_bounds(
 pub(crate) fn choose_segment_row_count(row_group: &RowGroupMetaData) -> usize {
     let row_count = row_group.num_rows() as u64;
     let for_bytes = (row_group.total_byte_size().max(0) as u64).div_ceil(MAX_SEGMENT_BYTES);
-    let segment_count = row_count.div_ceil(MAX_SEGMENT_ROW_COUNT).max(for_bytes);
+    let segment_count = row_count.div_ceil(MAX_SEGMENT_ROW_COUNT as u64).max(for_bytes);
     let lists = row_group.columns().iter().filter(|it| it.column_descr().max_rep_level() > 0);
     let element_count = lists.map(|it| it.num_values().max(0) as u64).fold(0, u64::saturating_add);
     let segment_count = segment_count.max(element_count.div_ceil(MAX_SEGMENT_ELEMENT_COUNT));

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use arrow::array::Array;
 use arrow::datatypes::DataType;
 use datafusion::common::stats::Precision;
 use datafusion::common::tree_node::TreeNodeRecursion;
@@ -22,6 +23,7 @@ use shoal_core::TestSwitch;
 
 use crate::loader::{Loader, SharedScan};
 use crate::stream::{create_batch_stream, create_segment_stream};
+use crate::value_lookup::ValueCondition;
 use crate::{ScanContext, ScanSpec, Segment, Split};
 
 /// The assumed decoded size of a string or binary value.
@@ -109,6 +111,16 @@ impl TableScanExec {
         }
     }
 
+    /// Returns a scan that may also skip the rows in which the column at `column_index` has none of
+    /// `values`. NULL equals nothing. Whatever this scan has prefetched is not kept.
+    pub fn with_key_values(&self, column_index: usize, values: &dyn Array) -> Self {
+        let scan = self.get_shared_scan();
+        match ValueCondition::new(&scan.spec, column_index, values) {
+            Some(condition) => self.with_shared_scan(scan.with_value_condition(condition)),
+            None => self.clone(),
+        }
+    }
+
     /// Returns the key of the scan's fragment, if [`Self::plan_reuse`] found that it recurs.
     pub fn get_fragment_key(&self) -> Option<u128> {
         self.fragment_key
@@ -139,7 +151,8 @@ impl TableScanExec {
         Ok(scan)
     }
 
-    /// Returns the scan's rows without converting them to Arrow. Only deletes have been applied.
+    /// Returns the scan's rows without converting them to Arrow. Deletes have been applied, but rows
+    /// that fail the predicate may remain.
     pub fn read_segments(
         &self,
         context: Arc<ScanContext>,

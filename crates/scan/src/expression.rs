@@ -182,7 +182,7 @@ impl SegmentExpression {
     /// Evaluates the expression on all rows of `segment`, selected or not.
     pub fn evaluate(&self, context: &ScanContext, segment: &Segment) -> Result<Vector> {
         let compute =
-            || self.compute_vector(&self.list_inputs(segment), segment.selection.get_row_count());
+            || self.compute_vector(&self.list_inputs(segment)?, segment.selection.get_row_count());
         match self.definition {
             Some(definition) => segment.get_or_derive_vector(context, definition, compute),
             None => compute(),
@@ -201,14 +201,15 @@ impl SegmentExpression {
             if indices.get_count() * MAX_ROWS_PER_NEEDED_ROW < row_count {
                 return Err(());
             }
-            self.compute_vector(&self.list_inputs(segment), row_count).map_err(drop)
+            self.compute_vector(&self.list_inputs(segment).map_err(drop)?, row_count).map_err(drop)
         };
-        if let Some(definition) = self.definition
+        if let Some(definition) = self.definition.filter(|_| segment.cache_key.is_some())
             && let Ok(vector) = segment.get_or_derive_vector(context, definition, compute_all_rows)
         {
             return Ok(vector.take_rows(indices)?);
         }
-        let inputs = self.list_inputs(segment).into_iter().map(|input| input.take_rows(indices));
+        let inputs =
+            self.expression.input_indices.iter().map(|&it| segment.take_column(it, indices));
         self.compute_vector(&inputs.collect::<Result<Vec<_>, _>>()?, indices.get_count())
     }
 
@@ -219,10 +220,11 @@ impl SegmentExpression {
 
     /// Evaluates the expression if that takes no work for each row but a table lookup.
     pub(crate) fn evaluate_cheaply(&self, segment: &Segment) -> Option<Vector> {
-        self.expression.evaluate_cheaply(&self.list_inputs(segment))
+        self.expression.evaluate_cheaply(&self.list_inputs(segment).ok()?)
     }
 
-    fn list_inputs(&self, segment: &Segment) -> Vec<Vector> {
-        self.expression.input_indices.iter().map(|&index| segment.columns[index].clone()).collect()
+    fn list_inputs(&self, segment: &Segment) -> Result<Vec<Vector>> {
+        let indices = self.expression.input_indices.iter();
+        indices.map(|&index| Ok(segment.get_column(index)?.clone())).collect()
     }
 }

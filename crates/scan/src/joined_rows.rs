@@ -5,21 +5,11 @@ use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use datafusion::common::{Result, Statistics};
-use shoal_vector::{Codes, Selection, Vector};
+use shoal_vector::{Selection, Vector};
 
 use crate::cache::{FileKey, RowGroupKey, compute_hash};
 use crate::fragment_cache::hash_split;
-use crate::{ColumnRange, ScanContext, ScanSpec, Segment, Split, TableScanExec};
-
-/// The stored segment that consecutive rows of a [`Segment`] come from.
-pub struct RowOrigin {
-    /// The index among the splits of the scan.
-    pub split_index: usize,
-    /// The position in its file of the stored segment's first row.
-    pub first_position: u64,
-    /// The ascending indices of the rows in the stored segment, or `None` for all of them.
-    pub indices: Option<Codes>,
-}
+use crate::{ColumnRange, RowOrigin, ScanContext, ScanSpec, Segment, Split, TableScanExec};
 
 impl Segment {
     /// Creates a segment that no scan has read. Expressions over it are cached under `cache_key`,
@@ -30,18 +20,7 @@ impl Segment {
         cache_key: Option<u128>,
     ) -> Self {
         let row_group = cache_key.map(|key| RowGroupKey { file: FileKey(key), row_group_index: 0 });
-        Self { row_group, index: 0, split_index: 0, first_position: 0, columns, selection }
-    }
-
-    /// Returns the origins of all rows, in their order.
-    pub fn list_origins(&self) -> Vec<RowOrigin> {
-        let Self { split_index, first_position, .. } = *self;
-        vec![RowOrigin { split_index, first_position, indices: None }]
-    }
-
-    /// Returns all rows of a column, selected or not.
-    pub fn get_column(&self, index: usize) -> Result<Vector> {
-        Ok(self.columns[index].clone())
+        Self::new(row_group.map(|key| (key, 0)), RowOrigin::default(), columns, selection)
     }
 }
 

@@ -11,6 +11,9 @@
 //!    and cache them. Common columns go there straight from their pages (`direct`), and the others
 //!    through Arrow arrays in the table's types (`conversion`).
 //!
+//! Where value indexes find the few rows that a filter allows (`value_lookup`), the rows of many row
+//! groups become one segment (`gather`).
+//!
 //! Concurrent scans of the same files share the work of both phases (`sharing`).
 //!
 //! A consumer takes either the segments, on which it evaluates a [`SegmentFilter`] and
@@ -38,6 +41,7 @@ mod filter;
 mod footer;
 mod footer_repair;
 mod fragment_cache;
+mod gather;
 mod int96;
 mod intervals;
 mod joined_rows;
@@ -61,6 +65,7 @@ mod split;
 mod step_function;
 mod stream;
 mod tasks;
+mod value_lookup;
 mod zstd_pages;
 
 pub use constant::Constant;
@@ -80,9 +85,8 @@ pub use fragment_cache::{
     ReusePlan, ScanScope, ScopedResult, UnitResult,
 };
 pub use int96::has_undeclared_zone;
-pub use joined_rows::RowOrigin;
 pub use ranges::{ColumnRange, declare_ranges, remove_split_details};
-pub use segment::Segment;
+pub use segment::{RowOrigin, Segment};
 pub use sharing::WeakMap;
 pub use spec::{MappedField, ScanSpec, contains_field_id, get_field_id};
 pub use split::Split;

@@ -24,9 +24,10 @@ use crate::manifest_checks::{check_file_size, check_footer};
 use crate::memory::{Reservation, can_read_ahead};
 use crate::projection::{ProjectedColumn, Projection};
 use crate::pruning::{has_only_ordered_casts, prune_row_groups};
-use crate::ranges::ColumnRange;
+use crate::ranges::{ColumnRange, list_column_ranges};
 use crate::row_group::{LoadedRowGroup, SelectedRowGroup};
 use crate::skipping::{ProbeHistory, apply_indexes, probe_row_groups, should_probe};
+use crate::value_lookup::{ValueCondition, look_up_values};
 use crate::{ScanContext, ScanSpec, SegmentFilter, Split};
 
 /// A longer `IN` list prunes no row groups.
@@ -42,6 +43,8 @@ pub(crate) struct SharedScan {
     pub(crate) probes: ProbeHistory,
     pruning_predicate: OnceLock<Option<Arc<PruningPredicate>>>,
     filter: OnceLock<SegmentFilter>,
+    predicate_ranges: OnceLock<Vec<ColumnRange>>,
+    value_conditions: OnceLock<Vec<ValueCondition>>,
     projections: Mutex<Vec<Arc<Projection>>>,
 }
 
@@ -56,8 +59,33 @@ impl SharedScan {
             probes: ProbeHistory::default(),
             pruning_predicate: OnceLock::new(),
             filter: OnceLock::new(),
+            predicate_ranges: OnceLock::new(),
+            value_conditions: OnceLock::new(),
             projections: Mutex::default(),
         }
+    }
+
+    /// Returns a scan that may also skip the rows that fail `condition`.
+    pub(crate) fn with_value_condition(&self, condition: ValueCondition) -> Self {
+        let mut conditions = self.get_value_conditions().to_vec();
+        conditions.push(condition);
+        conditions.sort_by_key(ValueCondition::count_keys);
+        let scan = Self::new(self.spec.clone(), self.predicate.clone());
+        Self { ranges: self.ranges.clone(), value_conditions: conditions.into(), ..scan }
+    }
+
+    /// Returns the conditions in ascending order of their key counts.
+    pub(crate) fn get_value_conditions(&self) -> &[ValueCondition] {
+        self.value_conditions.get_or_init(|| {
+            let parse = |predicate| ValueCondition::parse_predicate(predicate, &self.spec);
+            let mut conditions = self.predicate.as_ref().map(parse).unwrap_or_default();
+            conditions.sort_by_key(ValueCondition::count_keys);
+            conditions
+        })
+    }
+
+    pub(crate) fn get_predicate_ranges(&self) -> &[ColumnRange] {
+        self.predicate_ranges.get_or_init(|| list_column_ranges(self))
     }
 
     /// Returns the conditions of the predicate that are cheaper to test before decoding vectors.
@@ -74,6 +102,13 @@ impl SharedScan {
         row_group: &SelectedRowGroup,
     ) -> Vec<Option<CachedVectors>> {
         let find_column = |(index, column): (usize, &ProjectedColumn)| {
+            if let Some((constant_index, value)) =
+                row_group.matches.as_ref().and_then(|it| it.constant)
+                && constant_index == index
+            {
+                let data_type = column.field.data_type();
+                return CachedVectors::from_constant(data_type, value, row_group.get_metadata());
+            }
             // What is proven to be within the split's restriction is within the scan's range too.
             let mut ranges = split.restriction.as_deref().into_iter().chain(&self.ranges);
             let range = ranges.find(|range| range.column_index == index && range.is_only_use);
@@ -233,6 +268,11 @@ impl Loader {
         Ok(())
     }
 
+    /// Returns the next loaded row group. Its [`SelectedRowGroup::get_loaded_bytes`] must not change.
+    pub(crate) fn peek_row_group(&mut self) -> Option<&mut SelectedRowGroup> {
+        self.loaded.front_mut().map(|loaded| &mut loaded.row_group)
+    }
+
     /// Removes the next loaded row group.
     pub(crate) fn take_row_group(&mut self) -> Option<LoadedRowGroup> {
         let loaded = self.loaded.pop_front()?;
@@ -257,7 +297,7 @@ impl Loader {
         self.round_split_count = MAX_CONCURRENT_REQUESTS.min(files.len() + files.len() / 4 + 1);
 
         let mut row_groups = Vec::with_capacity(files.len());
-        let mut size_checks = Vec::new();
+        let (mut size_checks, mut owned_count) = (Vec::new(), 0);
         for ((split, file), split_index) in splits.iter().zip(&files).zip(first_index..) {
             let abandon_file = |error: &Error| context.abandon_if_corrupt(split, error);
             let projection = self
@@ -278,13 +318,20 @@ impl Loader {
                     .as_ref()
                     .is_none_or(|it| it.may_match(&file.footer, index, &projection))
             });
-            row_groups.extend(indices.map(|row_group_index| {
+            row_groups.extend(indices.filter_map(|row_group_index| {
+                owned_count += 1;
+                let mut ranges = self.scan.get_predicate_ranges().iter();
+                if !ranges.all(|it| it.may_match(&file.footer, row_group_index, &projection)) {
+                    return None;
+                }
                 let mut row_group = SelectedRowGroup {
                     split_index,
                     file: file.key,
                     small_file: file.small_file.clone(),
                     file_bytes: 0,
                     pages: None,
+                    matches: None,
+                    missing_indexes: Vec::new(),
                     is_probed: false,
                     disk_bytes: 0,
                     max_chunk_bytes: u64::MAX,
@@ -296,8 +343,11 @@ impl Loader {
                     projection: projection.clone(),
                     row_filter: None,
                 };
+                if !look_up_values(context, self.scan.get_value_conditions(), &mut row_group) {
+                    return None;
+                }
                 row_group.cached_columns = self.scan.find_columns(context, split, &row_group);
-                row_group
+                Some(row_group)
             }));
         }
         try_join_all(size_checks).await?;
@@ -305,10 +355,9 @@ impl Loader {
         if !row_groups.iter().all(SelectedRowGroup::is_cached)
             && let Some(predicate) = self.scan.get_pruning_predicate()
         {
-            let owned_count = row_groups.len();
             prune_row_groups(predicate, &mut row_groups);
-            context.counters.pruned_row_groups.increment((owned_count - row_groups.len()) as u64);
         }
+        context.counters.pruned_row_groups.increment((owned_count - row_groups.len()) as u64);
         add_row_filters(context, &self.scan, &self.splits, &mut row_groups).await?;
         for row_group in &mut row_groups {
             if row_group.row_filter.as_ref().is_some_and(|filter| filter.reads_keys()) {

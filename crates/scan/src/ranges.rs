@@ -22,11 +22,10 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::execution_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use datafusion::physical_plan::filter::{FilterExec, FilterExecBuilder};
 use shoal_core::TestSwitch;
-use shoal_vector::{CodedVector, Vector};
+use shoal_vector::Vector;
 
 use crate::cache::CachedVectors;
 use crate::conversion::Source;
-use crate::decoder::list_segment_row_counts;
 use crate::filter::{intersect_ranges, parse_range};
 use crate::footer::Footer;
 use crate::loader::SharedScan;
@@ -38,7 +37,7 @@ use crate::{Constant, ScanSpec, Segment, Split, TableScanExec};
 type PlanRef = Arc<dyn ExecutionPlan>;
 
 /// The intersection of the comparisons of one column with literals.
-#[derive(Debug, PartialEq, Hash)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub struct ColumnRange {
     pub(crate) column_index: usize,
     pub(crate) bounds: RangeInclusive<i128>,
@@ -112,10 +111,12 @@ fn parse_column_range(
     Some((operand.downcast_ref::<Column>()?.index(), bounds))
 }
 
-/// Returns the index of each column that the predicate of `scan` compares with literals, and the
-/// intersection of those comparisons.
-pub(crate) fn list_column_ranges(scan: &SharedScan) -> BTreeMap<usize, RangeInclusive<i128>> {
-    intersect_conjuncts(scan.predicate.iter().flat_map(split_conjunction), &scan.spec)
+/// Returns the range of each column that the predicate of `scan` compares with literals.
+pub(crate) fn list_column_ranges(scan: &SharedScan) -> Vec<ColumnRange> {
+    let ranges = intersect_conjuncts(scan.predicate.iter().flat_map(split_conjunction), &scan.spec);
+    let create_range =
+        |(column_index, bounds)| ColumnRange { column_index, bounds, is_only_use: false };
+    ranges.into_iter().map(create_range).collect()
 }
 
 fn intersect_conjuncts<'a>(
@@ -182,7 +183,7 @@ impl ColumnRange {
 
     /// Deselects the rows of `segment` that are not in range. The column must not be a decimal.
     pub(crate) fn retain_rows(&self, segment: &mut Segment) -> Result<(), ArrowError> {
-        let vector = &segment.columns[self.column_index];
+        let vector = segment.get_column(self.column_index)?.clone();
         if vector.as_coded().is_some_and(|it| segment.selection.retain_integers(it, &self.bounds)) {
             return Ok(());
         }
@@ -255,10 +256,6 @@ impl ColumnRange {
         let (value, _) =
             self.find_proven_row_group_bounds(footer, key.row_group_index, projection)?;
         let data_type = projection.columns[self.column_index].field.data_type();
-        let repeat_value = |row_count| {
-            CodedVector::repeat_integer(data_type.clone(), value, row_count).map(Vector::Coded)
-        };
-        let vectors = list_segment_row_counts(row_group.get_metadata()).map(repeat_value);
-        Some(CachedVectors { vectors: vectors.collect::<Option<_>>()?, memory_bytes: 0 })
+        CachedVectors::from_constant(data_type, value, row_group.get_metadata())
     }
 }

@@ -15,6 +15,7 @@ use crate::page_stream::PageQueue;
 use crate::projection::{ProjectedColumn, Projection};
 use crate::sharing::{SharedColumn, SmallFile};
 use crate::skipping::PageSelection;
+use crate::value_lookup::Matches;
 
 /// The value and the levels of a decoded element of a list.
 const ELEMENT_BYTES: u64 = 12;
@@ -37,6 +38,10 @@ pub(crate) struct SelectedRowGroup {
     pub(crate) file_bytes: u64,
     /// `None` if all rows are read.
     pub(crate) pages: Option<Arc<PageSelection>>,
+    /// The rows that a value index has found, of which there is at least one. The scan yields no others.
+    pub(crate) matches: Option<Matches>,
+    /// The columns whose value indexes are to be built once they are cached.
+    pub(crate) missing_indexes: Vec<ColumnKey>,
     /// Whether decoding the filter's columns has shown that a row may pass it.
     pub(crate) is_probed: bool,
     /// The size of the missing columns that the disk cache has.
@@ -117,6 +122,13 @@ impl SelectedRowGroup {
         self.cached_columns.iter().all(Option::is_some)
     }
 
+    /// Returns whether its matches can be read without a decoder.
+    pub(crate) fn can_gather(&self) -> bool {
+        self.matches.is_some()
+            && self.is_cached()
+            && self.row_filter.as_ref().is_none_or(|filter| filter.is_known())
+    }
+
     /// Takes the columns that have been decoded since the row group was selected.
     pub(crate) fn find_decoded_columns(&mut self, context: &ScanContext) {
         for (index, column) in self.projection.columns.iter().enumerate() {
@@ -157,7 +169,9 @@ impl SelectedRowGroup {
 
     /// Returns the memory that the row group holds once it is loaded.
     pub(crate) fn get_loaded_bytes(&self) -> u64 {
-        self.get_uncached_bytes().saturating_add(self.measure_vectors())
+        // Gathering touches little of the vectors, and costs least for many row groups at once.
+        let vector_bytes = if self.can_gather() { 0 } else { self.measure_vectors() };
+        self.get_uncached_bytes().saturating_add(vector_bytes)
     }
 
     /// Returns the part of [`Self::get_loaded_bytes`] for which the cache may have no room.

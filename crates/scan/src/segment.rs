@@ -1,42 +1,106 @@
 //! The unit in which a scan produces rows.
 
+use std::sync::OnceLock;
+
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
 use arrow::error::ArrowError;
-use shoal_vector::{Selection, Vector};
+use shoal_vector::{Codes, Selection, Vector};
 
 use crate::ScanContext;
 use crate::cache::{ColumnKey, DerivedKey, RowGroupKey};
+use crate::gather::GatheredRows;
 
-/// Consecutive rows of one row group. Every query sees the same boundaries.
+/// Either consecutive rows of one row group, with the same boundaries in every query, or the rows that
+/// value indexes found in any number of row groups.
+#[derive(Clone)]
 pub struct Segment {
-    /// `None` if nothing is cached for these rows.
-    pub(crate) row_group: Option<RowGroupKey>,
-    pub(crate) index: usize,
-    /// The index among the splits of the scan.
-    pub(crate) split_index: usize,
-    /// The position of the first row in its file.
-    pub(crate) first_position: u64,
+    /// The row group, and the segment's index in it. `None` if nothing is cached for these rows.
+    pub(crate) cache_key: Option<(RowGroupKey, usize)>,
     /// The scan's columns, with the rows that are not selected.
-    pub(crate) columns: Vec<Vector>,
+    columns: Columns,
     /// The rows that no delete or filter has removed.
     pub selection: Selection,
 }
 
+/// The stored segment that consecutive rows of a [`Segment`] come from.
+#[derive(Clone, Default)]
+pub struct RowOrigin {
+    /// The index among the splits of the scan.
+    pub split_index: usize,
+    /// The position in its file of the stored segment's first row.
+    pub first_position: u64,
+    /// The ascending indices of the rows in the stored segment, or `None` for all of them.
+    pub indices: Option<Codes>,
+}
+
+#[derive(Clone)]
+enum Columns {
+    Vectors(RowOrigin, Vec<Vector>),
+    /// With the columns that have been gathered so far.
+    Gathered(GatheredRows, Vec<OnceLock<Vector>>),
+}
+
 impl Segment {
-    /// Returns `compute`, a function of all rows of this segment, through the cache. `definition`
-    /// is a hash of everything else that it depends on.
+    pub(crate) fn new(
+        cache_key: Option<(RowGroupKey, usize)>,
+        origin: RowOrigin,
+        columns: Vec<Vector>,
+        selection: Selection,
+    ) -> Self {
+        Self { cache_key, columns: Columns::Vectors(origin, columns), selection }
+    }
+
+    pub(crate) fn from_gathered_rows(rows: GatheredRows, column_count: usize) -> Self {
+        let selection = Selection::new(rows.get_row_count());
+        let columns = Columns::Gathered(rows, vec![OnceLock::new(); column_count]);
+        Self { cache_key: None, columns, selection }
+    }
+
+    /// Returns the origins of all rows, in their order.
+    pub fn list_origins(&self) -> Vec<RowOrigin> {
+        match &self.columns {
+            Columns::Vectors(origin, _) => vec![origin.clone()],
+            Columns::Gathered(rows, _) => rows.list_origins(),
+        }
+    }
+
+    /// Returns all rows of one of the scan's columns, selected or not.
+    pub fn get_column(&self, column_index: usize) -> Result<&Vector, ArrowError> {
+        let (rows, column) = match &self.columns {
+            Columns::Vectors(_, vectors) => return Ok(&vectors[column_index]),
+            Columns::Gathered(rows, columns) => (rows, &columns[column_index]),
+        };
+        match column.get() {
+            Some(vector) => Ok(vector),
+            None => rows.gather_column(column_index).map(|vector| column.get_or_init(|| vector)),
+        }
+    }
+
+    /// Returns the rows at `indices` of one of the scan's columns.
+    pub fn take_column(&self, column_index: usize, indices: &Codes) -> Result<Vector, ArrowError> {
+        match &self.columns {
+            Columns::Gathered(rows, columns)
+                if columns[column_index].get().is_none()
+                    && indices.get_count() < rows.get_row_count() / 2 =>
+            {
+                rows.gather_rows(column_index, indices)
+            }
+            _ => self.get_column(column_index)?.take_rows(indices),
+        }
+    }
+
+    /// Returns `compute`, a function of all rows of this segment, through the cache if the segment has
+    /// a key. `definition` is a hash of everything else that it depends on.
     pub(crate) fn get_or_derive_vector<E>(
         &self,
         context: &ScanContext,
         definition: u128,
         compute: impl FnOnce() -> Result<Vector, E>,
     ) -> Result<Vector, E> {
-        let Some(row_group) = self.row_group else { return compute() };
+        let Some((row_group, segment_index)) = self.cache_key else { return compute() };
         let column = ColumnKey { row_group, definition };
-        context
-            .cache
-            .get_or_derive_vector(DerivedKey { column, segment_index: self.index }, compute)
+        context.cache.get_or_derive_vector(DerivedKey { column, segment_index }, compute)
     }
 
     /// Decodes the selected rows.
@@ -45,11 +109,11 @@ impl Segment {
             return Ok(RecordBatch::new_empty(schema.clone()));
         }
         let indices = (!self.selection.is_full()).then(|| self.selection.list_indices());
-        let decode_column = |column: &Vector| match &indices {
-            Some(indices) => column.take_rows(indices)?.to_array(),
-            None => column.to_array(),
+        let decode_column = |column_index| match &indices {
+            Some(indices) => self.take_column(column_index, indices)?.to_array(),
+            None => self.get_column(column_index)?.to_array(),
         };
-        let columns = self.columns.iter().map(decode_column).collect::<Result<_, _>>()?;
+        let columns = (0..schema.fields().len()).map(decode_column).collect::<Result<_, _>>()?;
         let row_count = Some(self.selection.get_selected_count());
         let options = RecordBatchOptions::new().with_row_count(row_count);
         RecordBatch::try_new_with_options(schema.clone(), columns, &options)

@@ -10,9 +10,12 @@ use arrow::error::ArrowError;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use shoal_core::{Error, Result};
 
+use crate::cache::ColumnKey;
 use crate::decoder::RowGroupDecoder;
+use crate::gather::GatheredRows;
 use crate::loader::Loader;
-use crate::{ScanContext, ScanSpec, Segment};
+use crate::value_lookup::build_index;
+use crate::{ScanContext, ScanSpec, Segment, Split};
 
 /// Returns the segments of the splits in `loader`. The stream ends after its first error.
 ///
@@ -21,7 +24,7 @@ pub(crate) fn create_segment_stream(
     context: Arc<ScanContext>,
     loader: Loader,
 ) -> impl Stream<Item = Result<Segment>> {
-    let scanner = Box::new(Scanner { context, loader, decoder: None });
+    let scanner = Box::new(Scanner { context, loader, decoder: None, missing_indexes: Vec::new() });
     stream::try_unfold(scanner, |mut scanner| async {
         Ok(scanner.read_segment().await?.map(|segment| (segment, scanner)))
     })
@@ -55,12 +58,24 @@ struct Scanner {
     loader: Loader,
     /// The decoder of a row group that has rows left.
     decoder: Option<RowGroupDecoder>,
+    /// Those of the row groups that were read.
+    missing_indexes: Vec<ColumnKey>,
 }
 
 impl Scanner {
     async fn read_segment(&mut self) -> Result<Option<Segment>> {
         loop {
-            if let Some(decoder) = self.take_decoder()? {
+            if let Some(decoder) = self.decoder.take() {
+                return self.decode_segment(decoder).await.map(Some);
+            }
+            while let Some(key) = self.missing_indexes.pop() {
+                build_index(&self.context, key);
+                yield_once().await;
+            }
+            if let Some(segment) = self.gather_segment()? {
+                return Ok(Some(segment));
+            }
+            if let Some(decoder) = self.open_decoder()? {
                 return self.decode_segment(decoder).await.map(Some);
             }
             if !self.loader.has_input() {
@@ -73,11 +88,28 @@ impl Scanner {
         }
     }
 
-    fn take_decoder(&mut self) -> Result<Option<RowGroupDecoder>> {
-        if self.decoder.is_some() {
-            return Ok(self.decoder.take());
+    /// Returns the matches of the next loaded row groups, unless the first needs a decoder.
+    fn gather_segment(&mut self) -> Result<Option<Segment>> {
+        let (scan, splits) = (self.loader.scan.clone(), self.loader.splits.clone());
+        let (mut rows, mut first_split) = (GatheredRows::default(), None::<&Split>);
+        while rows.has_room()
+            && let Some(row_group) = self.loader.peek_row_group().filter(|it| it.can_gather())
+            && let split = &splits[row_group.split_index]
+            && split.restriction == first_split.get_or_insert(split).restriction
+        {
+            self.missing_indexes.append(&mut row_group.missing_indexes);
+            if rows.take_matches(&self.context, &scan.spec, row_group) {
+                self.loader.take_row_group();
+            }
         }
-        let Some(loaded) = self.loader.take_row_group() else { return Ok(None) };
+        let Some(split) = first_split else { return Ok(None) };
+        let segment = Segment::from_gathered_rows(rows, scan.spec.schema.fields().len());
+        self.restrict_segment(split, segment).map(Some)
+    }
+
+    fn open_decoder(&mut self) -> Result<Option<RowGroupDecoder>> {
+        let Some(mut loaded) = self.loader.take_row_group() else { return Ok(None) };
+        self.missing_indexes.append(&mut loaded.row_group.missing_indexes);
         self.context.counters.bytes.increment(loaded.row_group.get_input_bytes());
         let split = &self.loader.splits[loaded.row_group.split_index];
         RowGroupDecoder::new(&self.context, split, loaded).map(Some)
@@ -86,8 +118,13 @@ impl Scanner {
     async fn decode_segment(&mut self, mut decoder: RowGroupDecoder) -> Result<Segment> {
         let split = &self.loader.splits[decoder.loaded.row_group.split_index];
         let spec = &self.loader.scan.spec;
-        let mut segment = decoder.read_segment(&self.context, spec, split).await?;
+        let segment = decoder.read_segment(&self.context, spec, split).await?;
         self.decoder = (!decoder.is_finished()).then_some(decoder);
+        self.restrict_segment(split, segment)
+    }
+
+    fn restrict_segment(&self, split: &Split, mut segment: Segment) -> Result<Segment> {
+        let spec = &self.loader.scan.spec;
         if let Some(range) = &split.restriction {
             range.retain_rows(&mut segment).map_err(|error| report_read_error(spec, &error))?;
         }

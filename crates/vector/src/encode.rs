@@ -69,6 +69,15 @@ impl CodedVector {
         Some(Self { data_type, codes, has_nulls: false, max_code, values })
     }
 
+    /// Encodes the result of [`encode_integer_keys`].
+    pub(crate) fn from_keys(data_type: DataType, keys: &[i64]) -> Self {
+        let has_nulls = fold_values(keys, false, |has_nulls, key| has_nulls | (key == NULL_KEY));
+        let validity = has_nulls.then(|| map_values(keys, |key| key != NULL_KEY));
+        let (codes, max_code, values) =
+            encode_integers(keys, validity.as_deref()).expect("only NULL_KEY has no code");
+        Self { data_type, codes, has_nulls, max_code, values }
+    }
+
     /// Encodes values of type `Float64`.
     pub fn from_floats(floats: Vec<f64>) -> Self {
         let (codes, values) = (vec![1_u8; floats.len()].into(), Values::Floats(floats.into()));

@@ -9,12 +9,14 @@ mod codes;
 mod concat;
 mod decode;
 mod encode;
+mod gather;
 mod key_table;
 pub mod loops;
 mod selection;
 mod serialization;
 #[cfg(test)]
 mod tests;
+mod value_index;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -27,9 +29,11 @@ use arrow::error::Result;
 pub use crate::codes::{Code, Codes};
 pub use crate::decode::{create_integer_array, decode_integer_keys, has_integer_form};
 pub use crate::encode::encode_integer_keys;
+pub use crate::gather::GatherRun;
 pub use crate::key_table::{KeyTable, NULL_KEY, hash_word};
 pub use crate::selection::Selection;
 pub use crate::serialization::{FORMAT_VERSION, read_vectors, write_vectors};
+pub use crate::value_index::{ValueIndex, list_search_keys};
 
 /// A column of some rows. A clone shares its buffers.
 #[derive(Clone, Debug)]

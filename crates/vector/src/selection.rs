@@ -33,6 +33,12 @@ impl Selection {
         Self { row_count, selected_count: row_count, mask: None }
     }
 
+    /// Selects the rows whose bit is set.
+    pub fn from_bits(bits: &BooleanBuffer) -> Self {
+        let mask = Some(unpack_mask(bits));
+        Self { row_count: bits.len(), selected_count: bits.count_set_bits(), mask }
+    }
+
     /// Returns the number of rows, selected or not.
     pub fn get_row_count(&self) -> usize {
         self.row_count

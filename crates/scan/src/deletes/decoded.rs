@@ -82,15 +82,16 @@ impl DecodedDeletes {
                 (&group.key_ids[..], &group.files[first_file_index..])
             }
         };
-        let prefix = match prefix {
-            Some(Self::Equality(prefix)) => Some(prefix),
-            _ => None,
+        let (positions, keys) = match prefix {
+            Some(Self::Positions(prefix)) => (Some(prefix), None),
+            Some(Self::Equality(prefix)) => (None, Some(prefix)),
+            _ => (None, None),
         };
         match key_ids {
-            [] => PositionDeletes::load(context, spec, files).await.map(Self::Positions),
-            _ => EqualityDeletes::load(context, spec, key_ids, files, prefix)
-                .await
-                .map(Self::Equality),
+            [] => PositionDeletes::load(context, spec, files, positions).await.map(Self::Positions),
+            _ => {
+                EqualityDeletes::load(context, spec, key_ids, files, keys).await.map(Self::Equality)
+            }
         }
     }
 

@@ -12,6 +12,7 @@ use shoal_core::Result;
 use super::DeleteFile;
 use super::key_table::{KeyTable, encode_bytes, encode_integer};
 use super::reader::read_delete_files;
+use super::recent_keys::RecentKeys;
 use crate::stream::yield_once;
 use crate::{MappedField, ScanContext, ScanSpec, contains_field_id, get_field_id};
 
@@ -24,6 +25,7 @@ pub(crate) struct EqualityDeletes {
     /// In order of their files. Each has over twice the keys of the next, so there are few, and a
     /// key is copied a logarithmic number of times as commits extend the group.
     runs: Vec<Arc<KeyRun>>,
+    recent_keys: RecentKeys,
 }
 
 /// The keys of consecutive files.
@@ -70,8 +72,10 @@ impl EqualityDeletes {
             null_file_index: None,
             rows: KeyTable::new(),
         };
+        let mut recent_keys = prefix.map(|it| it.recent_keys.clone()).unwrap_or_default();
         let mut reservation =
             read_delete_files(context, spec, &files[start_index..], |index, batch| {
+                recent_keys.add_batch(start_index + index, batch);
                 run.add_batch(key_ids, start_index + index, batch)
             })
             .await?;
@@ -88,11 +92,16 @@ impl EqualityDeletes {
             }
         }
         runs.push(Arc::new(run));
-        Ok(Self { key_ids: key_ids.to_vec(), runs })
+        Ok(Self { key_ids: key_ids.to_vec(), runs, recent_keys })
     }
 
     pub(super) fn get_memory_bytes(&self) -> usize {
-        self.runs.iter().map(|run| run.get_memory_bytes()).sum()
+        let run_bytes: usize = self.runs.iter().map(|run| run.get_memory_bytes()).sum();
+        run_bytes + self.recent_keys.get_memory_bytes()
+    }
+
+    pub(super) fn get_recent_keys(&self) -> &RecentKeys {
+        &self.recent_keys
     }
 
     /// Clears the bit of each row of `columns` that a file from `first_file_index` on deletes.

@@ -4,15 +4,19 @@
 //! A node decodes a whole group into one hash table and caches it, so neither the size of a split
 //! nor the cost of a row grows with the number of delete files. It also caches which rows of a row
 //! group are live, and after a commit applies only the new delete files to that mask.
-//! A cached group of equality deletes is extended by its new files.
+//! A cached group is extended by its new files.
 
 mod decoded;
 mod equality;
 mod file_url;
 mod filter;
+mod ids;
 mod key_table;
+mod mask;
+mod mask_update;
 mod position;
 mod reader;
+mod recent_keys;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,7 +25,9 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::decoded::{DecodedDeletes, SharedDeletes};
 pub use self::file_url::{contains_uuid, find_uuid, get_url_suffix, is_same_data_file};
-pub(crate) use self::filter::{DeleteMask, GroupKeys, LiveRows, RowFilter, add_row_filters};
+pub(crate) use self::filter::add_row_filters;
+pub(crate) use self::ids::GroupKeys;
+pub(crate) use self::mask::{DeleteMask, LiveRows, RowFilter};
 
 /// A Parquet file of position deletes or equality deletes, or a Puffin file of deletion vectors.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

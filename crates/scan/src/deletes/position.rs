@@ -21,16 +21,18 @@ const POSITION_BYTES: usize = 4;
 const BITMAP_OVERHEAD_BYTES: usize = 256;
 
 /// The contents of position delete files.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct PositionDeletes {
+    file_count: usize,
     /// By the [`get_url_suffix`] of the data file.
-    bitmaps: FxHashMap<String, Vec<FilePositions>>,
+    bitmaps: FxHashMap<String, Vec<Arc<FilePositions>>>,
     /// See [`ScanSpec::table_directories`].
     table_directories: Vec<String>,
     pub(super) memory_bytes: usize,
 }
 
 /// The positions that one delete file has for one data file.
+#[derive(Clone)]
 struct FilePositions {
     file_index: usize,
     data_file_url: Box<str>,
@@ -38,18 +40,23 @@ struct FilePositions {
 }
 
 impl PositionDeletes {
+    /// `prefix` has the first of `files`, which are not decoded again.
     pub(super) async fn load(
         context: &Arc<ScanContext>,
         data_spec: &ScanSpec,
         files: &[DeleteFile],
+        prefix: Option<&Self>,
     ) -> Result<Self> {
         let fields = [("file_path", DataType::Utf8View), ("pos", DataType::Int64)];
         let fields = fields.map(|(name, data_type)| Field::new(name, data_type, false));
         let spec = ScanSpec::new(&data_spec.table_name, Arc::new(Schema::new(fields.to_vec())));
-        let mut deletes =
-            Self { table_directories: data_spec.table_directories.clone(), ..Self::default() };
-        read_delete_files(context, spec, files, |index, batch| deletes.add_batch(index, batch))
-            .await?;
+        let mut deletes = prefix.cloned().unwrap_or_default();
+        deletes.table_directories.clone_from(&data_spec.table_directories);
+        let start_index = std::mem::replace(&mut deletes.file_count, files.len());
+        read_delete_files(context, spec, &files[start_index..], |index, batch| {
+            deletes.add_batch(start_index + index, batch)
+        })
+        .await?;
         Ok(deletes)
     }
 
@@ -85,10 +92,15 @@ impl PositionDeletes {
                 .is_none_or(|it| (it.file_index, &*it.data_file_url) != (file_index, url))
             {
                 let bitmap = RoaringTreemap::new();
-                entries.push(FilePositions { file_index, data_file_url: url.into(), bitmap });
+                entries.push(Arc::new(FilePositions {
+                    file_index,
+                    data_file_url: url.into(),
+                    bitmap,
+                }));
                 self.memory_bytes += 2 * url.len() + BITMAP_OVERHEAD_BYTES;
             }
-            let bitmap = &mut entries.last_mut().expect("the file has a bitmap").bitmap;
+            let bitmap =
+                &mut Arc::make_mut(entries.last_mut().expect("the file has a bitmap")).bitmap;
             bitmap.extend(positions[run].iter().map(|&position| position as u64));
         }
         self.memory_bytes += positions.len() * POSITION_BYTES;

@@ -29,7 +29,8 @@ pub(crate) async fn apply_indexes(
     splits: &[Split],
     row_groups: &mut Vec<SelectedRowGroup>,
 ) {
-    if scan.predicate.is_none() || !row_groups.iter().any(is_large) {
+    let is_filtered = scan.predicate.is_some() || !scan.get_value_conditions().is_empty();
+    if !is_filtered || !row_groups.iter().any(is_large) {
         return;
     }
     let mut may_match = Vec::with_capacity(row_groups.len());

@@ -17,7 +17,7 @@ use crate::error::run_decoder;
 use crate::footer::get_chunk_range;
 use crate::loader::SharedScan;
 use crate::pruning::find_integer_bounds;
-use crate::ranges::list_column_ranges;
+use crate::ranges::ColumnRange;
 use crate::row_group::measure_chunks;
 
 /// Part of a column cannot be cached, so it is read only if it is at most one in this many segments,
@@ -43,8 +43,11 @@ impl Indexes<'_> {
     pub(super) async fn find_matching_segments(&self, scan: &SharedScan) -> Range<usize> {
         let metadata = self.row_group.get_metadata();
         let mut rows = 0..metadata.num_rows() as usize;
-        for (column_index, bounds) in list_column_ranges(scan) {
-            if let Some(matching) = self.find_matching_rows(column_index, bounds).await {
+        if let Some(matches) = &self.row_group.matches {
+            rows = matches.rows[0] as usize..matches.rows[matches.rows.len() - 1] as usize + 1;
+        }
+        for ColumnRange { column_index, bounds, .. } in scan.get_predicate_ranges() {
+            if let Some(matching) = self.find_matching_rows(*column_index, bounds.clone()).await {
                 rows = rows.start.max(matching.start)..rows.end.min(matching.end);
             }
         }

@@ -20,6 +20,7 @@ use crate::loader::SharedScan;
 use crate::memory::{Reservation, can_read_ahead};
 use crate::row_group::{SelectedRowGroup, measure_chunks};
 use crate::stream::yield_once;
+use crate::value_lookup::build_index;
 use crate::{ScanContext, Split};
 
 /// The filter's columns may be one part in this many of a row group's missing bytes.
@@ -104,13 +105,17 @@ async fn find_matching_segments(
     let (mut decoder, mut segments) =
         (RowGroupDecoder::new(context, split, loaded)?, None::<Range<usize>>);
     while !decoder.is_finished() {
+        let segment_index = decoder.segment_index;
         let mut segment = decoder.read_segment(context, &scan.spec, split).await?;
         // The plan's own filter decides whether an error is the query's.
         if scan.get_filter().apply(context, &mut segment).is_err() || !segment.selection.is_empty()
         {
-            segments.get_or_insert(segment.index..0).end = segment.index + 1;
+            segments.get_or_insert(segment_index..0).end = segment_index + 1;
         }
         yield_once().await;
+    }
+    for &key in &row_group.missing_indexes {
+        build_index(context, key);
     }
     Ok(segments)
 }

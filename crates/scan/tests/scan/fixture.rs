@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::compute::{concat_batches, filter_record_batch};
@@ -33,6 +34,7 @@ pub(crate) struct Fixture {
     pub(crate) task: Arc<TaskContext>,
     metrics: PrometheusHandle,
     directory: TempDir,
+    file_count: AtomicUsize,
     _runtime: Runtime,
 }
 
@@ -56,7 +58,14 @@ impl Fixture {
         let config = SessionConfig::new().with_extension(context.clone());
         let task = Arc::new(TaskContext::default().with_session_config(config));
         let directory = TempDir::new().unwrap();
-        Self { context, task, metrics: recorder.handle(), directory, _runtime: runtime }
+        Self {
+            context,
+            task,
+            metrics: recorder.handle(),
+            directory,
+            file_count: 0.into(),
+            _runtime: runtime,
+        }
     }
 
     pub(crate) fn write_file(&self, batch: &RecordBatch) -> Split {
@@ -73,7 +82,7 @@ impl Fixture {
         batch: &RecordBatch,
         properties: WriterPropertiesBuilder,
     ) -> Split {
-        let file_count = fs::read_dir(&self.directory).unwrap().count();
+        let file_count = self.file_count.fetch_add(1, Relaxed);
         let path = self.directory.path().join(format!("{file_count}.parquet"));
         let (file, properties) = (File::create(&path).unwrap(), Some(properties.build()));
         let mut writer = ArrowWriter::try_new(file, batch.schema(), properties).unwrap();

@@ -1,6 +1,7 @@
 //! Tests of `TableScanExec` through its public interface, on local files.
 
 mod corpus;
+mod delete_streams;
 mod encodings;
 mod failures;
 mod fixture;
@@ -11,3 +12,4 @@ mod pruning;
 mod schema_evolution;
 mod serialisation;
 mod skipping;
+mod value_indexes;

@@ -132,7 +132,7 @@ fn keeps_lists_aligned_with_the_rows_of_skipped_pages() {
 }
 
 #[test]
-fn filters_cached_rows_without_pruning() {
+fn prunes_cached_row_groups_by_integer_ranges() {
     let fixture = Fixture::new();
     let (batch, spec) = create_sequence(100, 1);
     let splits = [fixture.write_row_groups(&batch, 10)];
@@ -140,7 +140,7 @@ fn filters_cached_rows_without_pruning() {
     let predicate = create_comparison(&spec.schema, "c1", GtEq, 95_i64);
     let rows = fixture.execute_scan(&create_scan(&spec, Some(&predicate), &splits)).unwrap();
     assert_eq!(rows, batch.slice(95, 5));
-    assert_eq!(fixture.get_counter("pruned_row_groups_total"), 0);
+    assert_eq!(fixture.get_counter("pruned_row_groups_total"), 9);
 }
 
 #[test]

@@ -162,7 +162,7 @@ async fn gather_columns(
             let vector = segment.get_column(column)?;
             // The concatenation and the parts are two further copies.
             reservation.try_grow(3 * vector.measure_unshared_bytes(vectors.last()))?;
-            vectors.push(vector);
+            vectors.push(vector.clone());
         }
     }
     let gather_column = |vectors: Vec<Vector>| {

@@ -87,7 +87,7 @@ impl KeyChunk {
             return Err(create_fallback_error("a split has too many rows for a join index"));
         }
         self.memory_bytes += key.get_memory_bytes();
-        self.keys.push(key);
+        self.keys.push(key.clone());
         self.selections.push(segment.selection);
         self.origins.push(origin);
         self.first_rows.push(first_row);
