@@ -14,6 +14,11 @@ use shoal_planner::{SkewHandling, SplitOptions};
 use shoal_scheduler::{Mechanism, SchedulerOptions};
 use shoal_server::ServerOptions;
 
+use crate::process::read_resident_bytes;
+
+/// What a node needs for its code, buffers and fragmentation, and never lends to the table cache.
+const UNLENT_BYTES: u64 = 1536 << 20;
+
 /// The configuration of a node. It has no `Debug`, because `catalog_url` may hold a password.
 #[derive(Clone)]
 pub struct NodeOptions {
@@ -83,11 +88,20 @@ impl NodeOptions {
         ]
     }
 
+    /// Returns the most that the table cache holds. What exceeds its own share is memory that queries
+    /// leave idle, so it needs the resident size, by which the memory guard takes it back.
     pub(crate) fn get_scan_cache_bytes(&self) -> u64 {
         if TestSwitch::NoCaches.is_enabled() {
             return 0;
         }
-        (self.memory_limit_bytes / 100 * 35).min(self.memory_cache_bytes.unwrap_or(u64::MAX))
+        let idle_bytes = read_resident_bytes()
+            .map_or(0, |_| (self.memory_limit_bytes / 100 * 70).saturating_sub(UNLENT_BYTES));
+        let max_bytes = self.get_scan_cache_share_bytes().max(idle_bytes);
+        max_bytes.min(self.memory_cache_bytes.unwrap_or(u64::MAX))
+    }
+
+    pub(crate) fn get_scan_cache_share_bytes(&self) -> u64 {
+        self.memory_limit_bytes / 100 * 35
     }
 
     pub(crate) fn get_disk_cache_directory(&self) -> Option<PathBuf> {

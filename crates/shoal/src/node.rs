@@ -88,7 +88,7 @@ pub(crate) struct NodeArguments {
     /// Memory for caches and queries, such as 512MiB or 2GiB [default: 80% of the container's or the machine's memory]
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<ByteSize>,
-    /// The most table data in memory; it never takes over 35% of --memory-limit [default: that share]
+    /// The most table data in memory; it never takes over 70% of --memory-limit [default: 35%, and what queries leave idle]
     #[arg(long, value_name = "SIZE")]
     memory_cache_limit: Option<ByteSize>,
     /// Directory for the disk cache and spilled data [default: no disk cache; the temporary directory]

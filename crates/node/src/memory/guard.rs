@@ -53,7 +53,7 @@ const MIN_HEADROOM_BYTES: u64 = 192 << 20;
 const TARGET_PERCENT: u64 = 78;
 /// Reclaiming blocks other threads' allocations, so it is repeated at once only after this much growth.
 const GROWTH_PERCENT: u64 = 5;
-/// The cache keeps at least this share of its capacity, for footers.
+/// The cache keeps at least this part of its own share, for footers.
 const MIN_CACHE_PERCENT: u64 = 10;
 /// While the cache has nothing more to give, scans load their usual limit divided by this.
 const REDUCED_LOAD_DIVISOR: u64 = 8;
@@ -85,13 +85,20 @@ pub(crate) fn start_memory_guard(
     } else if limit_bytes < MIN_SPACIOUS_BYTES + SPACIOUS_BYTES_PER_THREAD * thread_count {
         enter_compact_mode(COMPACT_BLOCK_BYTES);
     }
-    shoal_sql::set_memory_probe(move || Some(limit_bytes.saturating_sub(read_resident_bytes()?)));
+    let (weak_scan, cache_share_bytes) =
+        (Arc::downgrade(scan), options.get_scan_cache_share_bytes());
+    shoal_sql::set_memory_probe(move || {
+        let borrowed_bytes =
+            weak_scan.upgrade()?.get_cached_bytes().saturating_sub(cache_share_bytes);
+        Some((limit_bytes + borrowed_bytes).saturating_sub(read_resident_bytes()?))
+    });
     let guard = MemoryGuard {
         scan: Arc::downgrade(scan),
         executor: Arc::downgrade(executor),
         crash_markers,
         limit_bytes,
         thread_count,
+        cache_share_bytes,
         max_cache_bytes: options.get_scan_cache_bytes(),
         max_load_bytes: options.get_scan_load_bytes(),
     };
@@ -112,6 +119,8 @@ struct MemoryGuard {
     crash_markers: CrashMarkers,
     limit_bytes: u64,
     thread_count: u64,
+    /// The cache borrows what it holds beyond this from the queries' share.
+    cache_share_bytes: u64,
     max_cache_bytes: u64,
     max_load_bytes: u64,
 }
@@ -126,7 +135,7 @@ impl MemoryGuard {
         let urgent_bytes = (limit_bytes.saturating_sub(3 * MIN_HEADROOM_BYTES / 2))
             .clamp(high_bytes, self.get_share(URGENT_PERCENT));
         let mut threshold_bytes = urgent_bytes;
-        let min_cache_bytes = max_cache_bytes / 100 * MIN_CACHE_PERCENT;
+        let min_cache_bytes = max_cache_bytes.min(self.cache_share_bytes) / 100 * MIN_CACHE_PERCENT;
         let (mut cache_bytes, mut reclaimed_at) = (max_cache_bytes, Instant::now());
         loop {
             let (scan, executor) = (self.scan.upgrade()?, self.executor.upgrade()?);
@@ -152,8 +161,9 @@ impl MemoryGuard {
                 release_free_memory();
                 let (resident_bytes, cached_bytes) =
                     (read_resident_bytes()?, scan.get_cached_bytes());
-                // Retained free pages alone are no reason to give up the faster heap.
-                if resident_bytes > high_bytes / 10 * 9 {
+                // Retained free pages and borrowed memory are no reason to give up the faster heap.
+                let borrowed_bytes = cached_bytes.saturating_sub(self.cache_share_bytes);
+                if resident_bytes > high_bytes / 10 * 9 + borrowed_bytes {
                     enter_compact_mode(COMPACT_BLOCK_BYTES);
                 }
                 cache_bytes = (cached_bytes + target_bytes)
