@@ -16,7 +16,33 @@ struct PlantedBug {
     edits: &'static [(&'static str, &'static str)],
 }
 
-const PLANTED_BUGS: [PlantedBug; 9] = [
+const PLANTED_BUGS: [PlantedBug; 12] = [
+    PlantedBug {
+        name: "a shared manifest is shown although its write failed",
+        path: "crates/scheduler/src/scheduler.rs",
+        edits: &[("            if result.is_ok() {", "if true {")],
+    },
+    PlantedBug {
+        name: "a query is committed before its snapshots are confirmed",
+        path: "crates/scheduler/src/short_path.rs",
+        edits: &[(
+            "submission.accept_rule == AcceptRule::IfSlow\n",
+            "submission.graph.stages.len() > 0",
+        )],
+    },
+    PlantedBug {
+        name: "a query with an accept record gets a shared manifest too",
+        path: "crates/scheduler/src/scheduler.rs",
+        edits: &[(
+            "driver.end_provisional_period(&mut self.context);",
+            "if driver.get_held_outcome().is_some() {
+                let driver = self.drivers.remove(&query_id).unwrap();
+                self.short_path.queue_manifest(&mut self.context, driver);
+            } else {
+                driver.end_provisional_period(&mut self.context);
+            }",
+        )],
+    },
     PlantedBug {
         name: "a duplicate attempt is counted twice",
         path: "crates/scheduler/src/lease_table/mod.rs",

@@ -111,7 +111,15 @@ pub fn parse_log_days(query_id: QueryId) -> Option<u32> {
 /// Derives from a new ID those of `query_count` queries for [`crate::Ledger::commit_shared`].
 pub fn create_shared_ids(new_id: QueryId, query_count: usize) -> Vec<QueryId> {
     assert!((1..=MAX_SHARED_MANIFESTS).contains(&query_count), "query_count is {query_count}");
-    list_manifest_ids(QueryId(new_id.0 | (query_count as u128) << SHARED_SIZE_SHIFT)).collect()
+    // One ID in four billion has the checksum of format 2, and so would have no period.
+    let derive_ids = |random_bits: u128| {
+        let key_id = QueryId(new_id.0 ^ random_bits | (query_count as u128) << SHARED_SIZE_SHIFT);
+        Vec::from_iter(list_manifest_ids(key_id))
+    };
+    let mut candidates = (0..).map(derive_ids);
+    let query_ids =
+        candidates.find(|ids| ids.iter().all(|&it| parse_format_2_retention(it).is_none()));
+    query_ids.expect("the candidates never end")
 }
 
 /// For a query whose manifest is shared, returns the ID in that object's key.

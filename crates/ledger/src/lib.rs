@@ -54,7 +54,7 @@ pub use queries::{Lookup, RELEASE_PERIOD, RunningQuery, report_unknown_query};
 pub use records::{
     Epoch, Manifest, Outcome, QueryHeader, ResultFile, SavedResult, StoreTime, TakeoverReason,
 };
-pub use results::{ResultChunk, ResultPart};
+pub use results::{MAX_INLINE_BYTES, ResultChunk, ResultPart};
 pub use retention::MIN_RETENTION;
 pub use store::{ListEntry, PAGE_SIZE, RecordStore, StoredObject};
 

@@ -341,13 +341,7 @@ impl Ledger {
     pub async fn commit(&self, manifest: Manifest) -> Result<Arc<Manifest>> {
         count_write("manifest");
         let query_id = manifest.header.query_id;
-        let commit_count = self.commit_count.load(Ordering::Relaxed);
-        let winner = self.write_manifest(manifest).await.inspect_err(|error| {
-            if !self.store.is_full() && self.commit_count.load(Ordering::Relaxed) == commit_count {
-                *self.commit_error.lock() = Some(error.clone());
-            }
-        })?;
-        self.commit_count.fetch_add(1, Ordering::Relaxed);
+        let winner = self.observe_commit(self.write_manifest(manifest)).await?;
         let age = self.get_store_time().measure_since(winner.header.accepted_at);
         if age >= MIN_CHECKED_COMMIT_AGE && !self.is_commit_valid(&winner.header).await? {
             return Err(report_unknown_query(query_id));
@@ -362,18 +356,31 @@ impl Ledger {
     }
 
     /// Commits in one write the queries of one [`crate::create_shared_ids`], in its order. They must
-    /// have no accept record, and no other node may know their IDs.
-    pub async fn commit_shared(&self, manifests: &[Manifest]) -> Result<()> {
+    /// have no accept record. Any node may repeat the call, but with the same manifests only.
+    pub async fn commit_shared(&self, manifests: &[Arc<Manifest>]) -> Result<()> {
         let query_ids = || manifests.iter().map(|manifest| manifest.header.query_id);
         let key_id = (query_ids().next().and_then(find_shared_id))
             .filter(|&key_id| query_ids().eq(list_manifest_ids(key_id)))
             .ok_or_else(|| Error::internal("the IDs of manifests do not share one key"))?;
-        count_write("manifest");
-        let records: Vec<_> = manifests.iter().map(Manifest::encode).collect();
+        count_write("shared_manifest");
+        let records: Vec<_> = manifests.iter().map(|it| it.encode()).collect();
         let sizes: Vec<_> = records.iter().map(Bytes::len).collect();
         let key = keys::format_manifest(key_id);
-        let other = self.store.create(&key, encode_record(&sizes, &records.concat())).await?;
+        let write = self.store.create(&key, encode_record(&sizes, &records.concat()));
+        let other = self.observe_commit(write).await?;
         other.map_or(Ok(()), |_| Err(report_corruption(&key, "another writer has created it")))
+    }
+
+    /// Runs `write`, and keeps its error for [`Self::take_commit_error`].
+    async fn observe_commit<T>(&self, write: impl Future<Output = Result<T>>) -> Result<T> {
+        let commit_count = self.commit_count.load(Ordering::Relaxed);
+        let value = write.await.inspect_err(|error| {
+            if !self.store.is_full() && self.commit_count.load(Ordering::Relaxed) == commit_count {
+                *self.commit_error.lock() = Some(error.clone());
+            }
+        })?;
+        self.commit_count.fetch_add(1, Ordering::Relaxed);
+        Ok(value)
     }
 
     /// Returns the latest error of a manifest's write since the last call, unless the store was full

@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// A result of one chunk up to this size is stored in its manifest, which saves a serial write.
-const MAX_INLINE_BYTES: usize = 1 << 20;
+pub const MAX_INLINE_BYTES: usize = 1 << 20;
 /// The number of result files that a driver writes for one query at a time.
 const TRANSFER_CONCURRENCY: usize = 8;
 const COMPRESSION_LEVEL: i32 = 1;

@@ -7,12 +7,14 @@
 //! Deleting a manifest is dangerous, because a driver that was paused for the whole period could
 //! then create it again with another outcome. Such a manifest is *late*: it was written over one
 //! period after the accept. A late manifest's period starts at the accept, so it has expired.
-//! A deletion mark shows that to the nodes whose own clocks disagree.
+//! A deletion mark shows that to the nodes whose own clocks disagree. A shared manifest has only one
+//! possible content, and so is never late.
 
 use std::time::Duration;
 
 use shoal_core::Result;
 
+use crate::ids::find_shared_id;
 use crate::legacy::parse_format_2_retention;
 use crate::{Ledger, Period, QueryHeader, StoreTime};
 
@@ -28,7 +30,8 @@ impl QueryHeader {
     }
 
     pub(crate) fn is_commit_late(&self, committed_at: StoreTime) -> bool {
-        self.get_retention().is_some_and(|it| committed_at > self.accepted_at + it + CLOCK_MARGIN)
+        let is_late = |retention| committed_at > self.accepted_at + retention + CLOCK_MARGIN;
+        find_shared_id(self.query_id).is_none() && self.get_retention().is_some_and(is_late)
     }
 }
 

@@ -662,6 +662,7 @@ fn shared_manifest_serves_each_of_its_queries_until_it_expires() {
             ..Default::default()
         }),
     }));
+    let manifests = Vec::from_iter(manifests.into_iter().map(Arc::new));
     assert!(block_on(node.ledger.commit_shared(&manifests[1..])).is_err());
     block_on(node.ledger.commit_shared(&manifests)).unwrap();
 
@@ -669,7 +670,7 @@ fn shared_manifest_serves_each_of_its_queries_until_it_expires() {
     assert_eq!(block_on(node.ledger.list_finished_queries(period)).unwrap(), query_ids);
     for manifest in manifests {
         let lookup = block_on(node.ledger.look_up(manifest.header.query_id));
-        assert!(matches!(lookup, Ok(Lookup::Finished(stored)) if *stored == manifest));
+        assert!(matches!(lookup, Ok(Lookup::Finished(stored)) if stored == manifest));
     }
     assert_eq!(node.count_objects("results"), 1);
     node.advance_time(2 * HOUR);

@@ -128,6 +128,13 @@ impl History {
         self.planning_times.insert(query_id, times);
     }
 
+    /// Moves what [`Self::record_planning`] has kept to the query's final ID.
+    pub fn rename_query(&self, from: QueryId, to: QueryId) {
+        if let Some((_, times)) = self.planning_times.remove(&from) {
+            self.planning_times.insert(to, times);
+        }
+    }
+
     pub(crate) fn record_compute_time(&self, query_id: QueryId, compute_micros: u64) {
         let previous_micros = self.sampled_compute_micros.peek(&query_id).unwrap_or(0);
         self.sampled_compute_micros.insert(query_id, compute_micros.max(previous_micros));

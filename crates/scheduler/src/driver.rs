@@ -16,7 +16,7 @@ use crate::deadline::{check_takeover_deadline, report_statement_timeout};
 use crate::dispatcher::{Dispatcher, QUARANTINE_CRASH_COUNT, check_attributed_crashes};
 use crate::durable::{Inheritance, Request};
 use crate::message::{QueryLabel, ToDriver, ToWatcher, ToWorker};
-use crate::{Action, Submission};
+use crate::{AcceptRule, Action, Submission};
 
 /// Most dashboard queries end before their first checkpoint.
 const FIRST_CHECKPOINT_DELAY: Duration = Duration::from_secs(1);
@@ -37,12 +37,18 @@ pub(crate) struct Driver {
     epoch: Epoch,
     dispatcher: Dispatcher,
     phase: Phase,
+    /// Whether the query may still take the [short path](crate::short_path). It then has no record in
+    /// the ledger and no standby.
+    is_provisional: bool,
+    /// The outcome of a provisional query.
+    held_outcome: Option<Outcome>,
     /// The standby and the other nodes that watch this driver.
     watchers: BTreeSet<NodeId>,
     checkpoint_interval: Duration,
     /// `None` while a checkpoint is being written.
     next_checkpoint_at: Option<Instant>,
     has_checkpointed: bool,
+    has_handed_off: bool,
     /// Whether this driver has handed off, been paused or been cut off. It then stops once it finds
     /// a successor. Any other driver continues, because the successor may be the node at fault.
     is_replaceable: bool,
@@ -68,12 +74,13 @@ enum Phase {
 impl Driver {
     /// Starts a query that this node accepted.
     pub(crate) fn start(context: &mut Context, submission: Submission) -> Self {
-        let Submission { header, graph, planning_time, .. } = submission;
+        let Submission { header, graph, planning_time, accept_rule } = submission;
         let class = header.priority.class.get_name();
         metrics::counter!("shoal_queries_driven_total", "class" => class).increment(1);
         let dispatcher = Dispatcher::new(context, &header, graph);
         let mut driver =
             Self::new(context, header, Epoch::create_first(context.node_id), dispatcher);
+        driver.is_provisional = accept_rule != AcceptRule::Keyed;
         driver.set_statement_deadline(context, planning_time);
         driver.begin_driving(context);
         driver
@@ -114,10 +121,13 @@ impl Driver {
             epoch,
             dispatcher,
             phase: Phase::Running,
+            is_provisional: false,
+            held_outcome: None,
             watchers: BTreeSet::new(),
             checkpoint_interval: FIRST_CHECKPOINT_DELAY,
             next_checkpoint_at: Some(context.now + FIRST_CHECKPOINT_DELAY),
             has_checkpointed: false,
+            has_handed_off: false,
             is_replaceable: false,
             was_interrupted: false,
             is_checkpoint_outdated: false,
@@ -200,8 +210,38 @@ impl Driver {
         self.epoch.number == 0
     }
 
+    /// Returns whether a write of its manifest is in flight.
     pub(crate) fn is_committing(&self) -> bool {
-        self.phase == Phase::Committing
+        self.phase == Phase::Committing && !self.is_provisional
+    }
+
+    pub(crate) fn is_provisional(&self) -> bool {
+        self.is_provisional
+    }
+
+    pub(crate) fn get_held_outcome(&self) -> Option<&Outcome> {
+        self.held_outcome.as_ref()
+    }
+
+    /// Returns the manifest of the held outcome.
+    pub(crate) fn take_manifest(&mut self, context: &Context) -> Option<Manifest> {
+        let outcome = self.held_outcome.take()?;
+        Some(Manifest { header: (*self.header).clone(), driver: context.node_id, outcome })
+    }
+
+    /// Notes that the accept record is durable. Before that, no standby could take the query over.
+    pub(crate) fn record_accept(&mut self, context: &mut Context) {
+        self.durable_since.get_or_insert(context.now);
+        if self.has_handed_off {
+            self.hand_off(context);
+        }
+    }
+
+    /// Call it when the write of the accept record starts.
+    pub(crate) fn end_provisional_period(&mut self, context: &mut Context) {
+        self.is_provisional = false;
+        self.appoint_standby(context);
+        self.commit_held_outcome(context);
     }
 
     /// Returns whether the query has epoch or checkpoint records.
@@ -233,7 +273,7 @@ impl Driver {
 
     /// Asks the standby to take over. This driver continues until its next checkpoint.
     pub(crate) fn hand_off(&mut self, context: &mut Context) {
-        self.is_replaceable = true;
+        (self.is_replaceable, self.has_handed_off) = (true, true);
         self.message_standby(context, ToWatcher::HandOff);
     }
 
@@ -252,8 +292,9 @@ impl Driver {
 
     fn message_standby(&mut self, context: &mut Context, message: ToWatcher) {
         let query_id = self.get_query_id();
-        if let Some(standby) =
-            context.peers.find_substitute(self.header.priority.class, query_id.0 as u64)
+        if !self.is_provisional
+            && let Some(standby) =
+                context.peers.find_substitute(self.header.priority.class, query_id.0 as u64)
         {
             self.watchers.insert(standby);
             context.send(standby, query_id, message);
@@ -340,15 +381,18 @@ impl Driver {
 
     fn write_checkpoint(&mut self, context: &mut Context) {
         let query_id = self.get_query_id();
-        self.has_checkpointed = true;
-        let checkpoint = self.dispatcher.get_table().create_checkpoint();
-        context.call_ledger(Request::Checkpoint {
-            query_id,
-            epoch_number: self.epoch.number,
-            is_replaceable: self.is_replaceable,
-            was_interrupted: self.was_interrupted,
-            checkpoint,
-        });
+        if self.is_provisional {
+            self.next_checkpoint_at = Some(context.now + FIRST_CHECKPOINT_DELAY);
+        } else {
+            self.has_checkpointed = true;
+            context.call_ledger(Request::Checkpoint {
+                query_id,
+                epoch_number: self.epoch.number,
+                is_replaceable: self.is_replaceable,
+                was_interrupted: self.was_interrupted,
+                checkpoint: self.dispatcher.get_table().create_checkpoint(),
+            });
+        }
         for worker in self.dispatcher.list_workers() {
             context.send(worker, query_id, ToWorker::Retain(self.dispatcher.create_label(worker)));
         }
@@ -404,8 +448,15 @@ impl Driver {
         if self.phase != Phase::Committing {
             self.phase = Phase::Committing;
             self.dispatcher.close(context);
-            let header = (*self.header).clone();
-            let manifest = Manifest { header, driver: context.node_id, outcome };
+            self.held_outcome = Some(outcome);
+            self.commit_held_outcome(context);
+        }
+    }
+
+    fn commit_held_outcome(&mut self, context: &mut Context) {
+        if !self.is_provisional
+            && let Some(manifest) = self.take_manifest(context)
+        {
             context.call_ledger(Request::Commit(Box::new(manifest)));
         }
     }

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use shoal_core::{QueryGraph, QueryId, Result};
 use shoal_ledger::{Epoch, Ledger, Lookup, Manifest, Orphan, RunningQuery, SweepScope};
 
-use crate::Submission;
 use crate::lease_table::Checkpoint;
+use crate::{AcceptRule, Submission};
 
 /// A call that the scheduler wants made.
 #[derive(Debug)]
@@ -35,6 +35,7 @@ pub(crate) enum Request {
         checkpoint: Checkpoint,
     },
     Commit(Box<Manifest>),
+    CommitShared(Arc<[Arc<Manifest>]>),
     CleanUp {
         query_id: QueryId,
         has_progress: bool,
@@ -59,6 +60,7 @@ pub(crate) enum Response {
     /// A checkpoint was not written, because its driver has a successor.
     Replaced(QueryId),
     Committed(QueryId, Result<Arc<Manifest>>),
+    CommittedShared(Arc<[Arc<Manifest>]>, Result<()>),
     CleanedUp(Result<()>),
     Swept(SweepScope, Result<Vec<Orphan>>),
     Probed(Duration),
@@ -91,8 +93,8 @@ impl LedgerRequest {
     ) -> LedgerResponse {
         LedgerResponse(match self.0 {
             Request::Accept(submission) => {
-                let Submission { header, graph, is_keyed, .. } = &submission;
-                let result = if *is_keyed {
+                let Submission { header, graph, accept_rule, .. } = &submission;
+                let result = if *accept_rule == AcceptRule::Keyed {
                     ledger.accept_keyed(header, graph).await
                 } else {
                     ledger.accept(header, graph).await.map(|()| None)
@@ -128,6 +130,10 @@ impl LedgerRequest {
             Request::Commit(manifest) => {
                 Response::Committed(manifest.header.query_id, ledger.commit(*manifest).await)
             }
+            Request::CommitShared(manifests) => {
+                let result = ledger.commit_shared(&manifests).await;
+                Response::CommittedShared(manifests, result)
+            }
             Request::CleanUp { query_id, has_progress } => {
                 Response::CleanedUp(ledger.clean_up(query_id, has_progress).await)
             }
@@ -149,6 +155,7 @@ impl Response {
             Self::TookOver(_, result) => result.as_ref().err(),
             Self::Checkpointed(_, result) => result.as_ref().err(),
             Self::Committed(_, result) => result.as_ref().err(),
+            Self::CommittedShared(_, result) => result.as_ref().err(),
             // Queries succeed without the permission to delete.
             Self::CleanedUp(Err(error)) if !error.kind.is_transient() => return None,
             Self::CleanedUp(result) => result.as_ref().err(),

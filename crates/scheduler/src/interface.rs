@@ -22,6 +22,13 @@ pub enum Event {
     /// A query of [`Scheduler::start_planning`](crate::Scheduler::start_planning) was submitted, or
     /// never will be.
     PlanningEnded(WorkloadClass),
+    /// The catalog has answered for a query of [`AcceptRule::Unchecked`].
+    SnapshotsChecked {
+        /// The query.
+        query_id: QueryId,
+        /// If false, the query is discarded, and its client is told nothing.
+        are_current: bool,
+    },
     /// A client waits for the outcome of a query, which any node may have accepted.
     OutcomeRequested(QueryId),
     /// A client cancelled a query that the ledger shows as running.
@@ -89,10 +96,22 @@ pub struct Submission {
     pub header: Arc<QueryHeader>,
     /// The stages and tasks.
     pub graph: Arc<QueryGraph>,
-    /// Whether the ID comes from an idempotency key, so that other nodes may submit it too.
-    pub is_keyed: bool,
+    /// When it gets its accept record.
+    pub accept_rule: AcceptRule,
     /// The time that its planning took, which counts against its statement timeout.
     pub planning_time: Duration,
+}
+
+/// When a query gets its accept record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AcceptRule {
+    /// Before it starts, because other nodes may submit the same ID.
+    Keyed,
+    /// Unless it succeeds quickly. It then gets another ID, by [`Action::RenameQuery`].
+    IfSlow,
+    /// Like [`Self::IfSlow`] after [`Event::SnapshotsChecked`]. Until then it runs, but has no record
+    /// and no outcome.
+    Unchecked,
 }
 
 /// A successful attempt, whose output its worker now stores.
@@ -151,6 +170,16 @@ pub enum Action {
     /// This node drove the query, and its commit failed but may have been applied. No other node
     /// would record that outcome.
     RecordUnconfirmedCommit(QueryId, QueryProfile),
+    /// The query has finished without an accept record, and all later actions use its new ID.
+    RenameQuery {
+        /// The ID of its [`Submission`].
+        from: QueryId,
+        /// The ID in its manifest.
+        to: QueryId,
+    },
+    /// The write of these shared manifests failed but may have been applied. Their clients may be
+    /// given them only after a peer has repeated that write, and otherwise get the error.
+    NotifyUnconfirmed(Arc<[Arc<Manifest>]>, shoal_core::Error),
     /// Tell the clients that wait for the query on this node. An error ends their wait but is not
     /// the query's outcome.
     Notify(QueryId, Result<Progress>),

@@ -36,6 +36,7 @@ mod peers;
 mod policy;
 mod prober;
 mod scheduler;
+mod short_path;
 mod sweeper;
 #[cfg(test)]
 mod testing;
@@ -46,7 +47,7 @@ mod worker;
 
 pub use admission::AdmissionRequest;
 pub use durable::{LedgerRequest, LedgerResponse};
-pub use interface::{Action, Event, FinishedAttempt, Progress, Submission};
+pub use interface::{AcceptRule, Action, Event, FinishedAttempt, Progress, Submission};
 pub use message::Message;
 pub use options::{Mechanism, SchedulerOptions};
 pub use peers::Peer;

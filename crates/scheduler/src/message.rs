@@ -80,7 +80,7 @@ pub(crate) enum Body {
     ToWorker(ToWorker),
     ToDriver(ToDriver),
     ToWatcher(ToWatcher),
-    /// The query has a manifest. The driver of a successful one adds what it cost.
+    /// The query has a manifest, or its provisional ID is no longer used. The driver of a successful one adds what it cost.
     Finished(Option<CostReport>),
     /// The reply to [`ToDriver::RequestWarmUp`], once the query has succeeded.
     WarmUp(WarmUp),

@@ -20,12 +20,14 @@ use crate::durable::{Request, Response, Takeover};
 use crate::message::{Body, Offer, OfferKind, Subject, ToDriver, ToProber, ToWatcher, ToWorker};
 use crate::peers::{Group, Peers};
 use crate::prober::HealthProber;
+use crate::short_path::{PathChoice, ShortPath};
 use crate::sweeper::Sweeper;
 use crate::warmer::Warmer;
 use crate::watcher::Watcher;
 use crate::worker::Worker;
 use crate::{
-    Action, AdmissionRequest, Event, Message, Peer, Progress, SchedulerOptions, Submission,
+    AcceptRule, Action, AdmissionRequest, Event, Message, Peer, Progress, SchedulerOptions,
+    Submission,
 };
 
 /// An event that comes this long after a timeout was due shows that the process was stopped.
@@ -38,6 +40,7 @@ pub struct Scheduler {
     /// A query has a driver or a watcher here, never both.
     drivers: BTreeMap<QueryId, Driver>,
     watchers: BTreeMap<QueryId, Watcher>,
+    short_path: ShortPath,
     escalations: Escalations,
     worker: Worker,
     warmer: Warmer,
@@ -64,6 +67,7 @@ impl Scheduler {
             engine_version,
             drivers: BTreeMap::new(),
             watchers: BTreeMap::new(),
+            short_path: ShortPath::default(),
             escalations: Escalations::default(),
             worker: Worker::new(&context),
             warmer: Warmer::new(now),
@@ -166,13 +170,14 @@ impl Scheduler {
     /// Returns whether this node drives no query, runs no attempt and awaits no outcome for a client.
     pub fn is_idle(&self) -> bool {
         self.drivers.is_empty()
+            && self.short_path.is_idle()
             && !self.worker.has_attempts()
             && self.watchers.values().all(|watcher| watcher.requested_at.is_none())
     }
 
-    /// Returns the queries that this node drives, each with its profile up to `now`.
+    /// Returns the queries that this node drives under their final IDs, each with its profile up to `now`.
     pub fn list_driven_queries(&self, now: Instant) -> Vec<(Arc<QueryHeader>, QueryProfile)> {
-        let drivers = self.drivers.values();
+        let drivers = self.drivers.values().filter(|driver| !driver.is_provisional());
         drivers
             .map(|driver| (Arc::clone(driver.get_header()), driver.create_profile(now)))
             .collect()
@@ -228,6 +233,7 @@ impl Scheduler {
             while let Some(message) = self.context.loopback.pop_front() {
                 self.handle_message(self.context.node_id, message);
             }
+            self.advance_short_path();
             if !is_available {
                 self.worker.decline_offers(&mut self.context);
             }
@@ -277,7 +283,7 @@ impl Scheduler {
             .min();
         let due = drivers
             .chain(watchers)
-            .chain([self.escalations.poll_timeout()])
+            .chain([self.escalations.poll_timeout(), self.short_path.poll_timeout()])
             .chain([sweeper, self.worker.poll_timeout(), self.prober.poll_timeout(now)])
             .flatten()
             .min();
@@ -290,6 +296,12 @@ impl Scheduler {
             Event::Submitted(submission) => self.handle_submission(submission),
             Event::PlanningEnded(class) => {
                 self.worker.get_queues()[class as usize].planning_count -= 1
+            }
+            Event::SnapshotsChecked { query_id, are_current: true } => {
+                self.short_path.confirm_snapshots(query_id)
+            }
+            Event::SnapshotsChecked { query_id, are_current: false } => {
+                self.discard_provisional_query(query_id)
             }
             Event::OutcomeRequested(query_id) => self.watch_for_manifest(query_id),
             Event::Cancelled { header, driver } => self.cancel_query(&header, driver),
@@ -377,19 +389,70 @@ impl Scheduler {
 
     fn handle_submission(&mut self, submission: Submission) {
         // A second submission of one key shares the notification of the first.
-        let Entry::Vacant(entry) = self.pending_accepts.entry(submission.header.query_id) else {
+        if self.pending_accepts.contains_key(&submission.header.query_id) {
             return;
-        };
-        entry.insert(None);
+        }
         let cpu_seconds = self.context.costs.estimate_query_seconds((&*submission.graph).into());
         let queue = &mut self.worker.get_queues()[submission.header.priority.class as usize];
         if submission.header.followed_key.is_none() {
             queue.demand.record_query(self.context.now, Some(cpu_seconds));
         }
-        self.context.call_ledger(Request::Accept(submission.clone()));
-        // Execution overlaps with the write, unless another node's plan may win the same ID.
-        if !submission.is_keyed {
-            self.start_driver(submission);
+        // Another node's plan may win the ID of a keyed query, so that runs only after the write.
+        if submission.accept_rule == AcceptRule::Keyed {
+            return self.write_accept_record(submission);
+        }
+        self.short_path.add_query(self.context.now, submission.clone());
+        self.start_driver(submission);
+    }
+
+    fn write_accept_record(&mut self, submission: Submission) {
+        self.pending_accepts.insert(submission.header.query_id, None);
+        self.context.call_ledger(Request::Accept(submission));
+    }
+
+    fn advance_short_path(&mut self) {
+        while let Some(choice) = self.short_path.choose_path(self.context.now, &self.drivers) {
+            match choice {
+                PathChoice::Accept(submission) => {
+                    let query_id = submission.header.query_id;
+                    self.write_accept_record(submission);
+                    let driver = self.drivers.get_mut(&query_id).expect("the query has a driver");
+                    driver.end_provisional_period(&mut self.context);
+                }
+                PathChoice::Share(query_id) => {
+                    let driver = self.drivers.remove(&query_id).expect("the query has a driver");
+                    self.release_participants(query_id, Some(&driver), true, []);
+                    self.short_path.queue_manifest(&mut self.context, driver);
+                }
+            }
+        }
+        let planning_count = self.worker.get_queues().iter().map(|it| it.planning_count).sum();
+        self.short_path.write_if_due(&mut self.context, planning_count);
+    }
+
+    fn discard_provisional_query(&mut self, query_id: QueryId) {
+        if self.short_path.remove_query(query_id) {
+            let driver = self.drivers.remove(&query_id);
+            self.release_participants(query_id, driver.as_ref(), false, []);
+        }
+    }
+
+    fn handle_shared_commit(&mut self, manifests: Arc<[Arc<Manifest>]>, result: Result<()>) {
+        let context = &mut self.context;
+        let drivers = self.short_path.finish_write(context.now, manifests[0].header.query_id);
+        for (manifest, driver) in manifests.iter().zip(drivers) {
+            let (query_id, profile) =
+                (manifest.header.query_id, driver.create_profile(context.now));
+            if result.is_ok() {
+                context.emit(Action::RecordProfile(Arc::clone(manifest), profile));
+                context
+                    .emit(Action::Notify(query_id, Ok(Progress::Finished(Arc::clone(manifest)))));
+            } else {
+                context.emit(Action::RecordUnconfirmedCommit(query_id, profile));
+            }
+        }
+        if let Err(error) = result {
+            context.emit(Action::NotifyUnconfirmed(manifests, error));
         }
     }
 
@@ -605,6 +668,9 @@ impl Scheduler {
                 self.stop_driver(query_id, &error);
                 self.abandon_query(query_id, error)
             }
+            Response::CommittedShared(manifests, result) => {
+                self.handle_shared_commit(manifests, result)
+            }
             // The sweep finds whatever a failed clean-up leaves.
             Response::CleanedUp(_) => {}
             Response::Probed(latency) => {
@@ -619,20 +685,21 @@ impl Scheduler {
 
     fn handle_accept_ended(&mut self, submission: Submission, result: Result<Option<Lookup>>) {
         let query_id = submission.header.query_id;
+        let is_keyed = submission.accept_rule == AcceptRule::Keyed;
         if let Some(clean_up) = self.pending_accepts.remove(&query_id).flatten() {
             self.context.call_ledger(clean_up);
-            if !submission.is_keyed {
+            if !is_keyed {
                 return;
             }
         }
         let (header, driver) = match result {
             Ok(None) => {
                 let header = Arc::clone(&submission.header);
-                if submission.is_keyed {
+                if is_keyed {
                     self.start_driver(submission);
                 }
                 if let Some(driver) = self.drivers.get_mut(&query_id) {
-                    driver.durable_since.get_or_insert(self.context.now);
+                    driver.record_accept(&mut self.context);
                 }
                 (header, self.context.node_id)
             }
@@ -699,6 +766,7 @@ impl Scheduler {
     /// Ends this node's part in a query that has a durable manifest.
     fn finish_query(&mut self, manifest: Arc<Manifest>, is_own_commit: bool) {
         let query_id = manifest.header.query_id;
+        self.short_path.remove_query(query_id);
         let driver = self.drivers.remove(&query_id);
         let watcher = self.watchers.remove(&query_id);
         self.escalations.remove_query(query_id);
@@ -720,22 +788,10 @@ impl Scheduler {
         }
         self.context.emit(Action::Notify(query_id, Ok(Progress::Finished(Arc::clone(&manifest)))));
 
-        let mut participants: BTreeSet<_> =
-            driver.iter().flat_map(Driver::list_participants).collect();
-        if is_own_commit {
-            participants.extend([manifest.driver, manifest.header.accepted_by]);
-        }
-        participants.remove(&self.context.node_id);
         let has_succeeded = matches!(manifest.outcome, Outcome::Succeeded(_));
-        let report = driver.as_ref().filter(|_| has_succeeded).and_then(Driver::create_cost_report);
-        let report = report.inspect(|report| self.context.costs.record_report(report));
-        for node_id in participants {
-            self.context.send(node_id, query_id, Body::Finished(report.clone()));
-        }
-        self.worker.release_query(&mut self.context, query_id);
-        if let Some(driver) = driver.as_ref().filter(|_| has_succeeded) {
-            driver.send_warm_ups(&mut self.context);
-        }
+        let drivers = [manifest.driver, manifest.header.accepted_by];
+        let other_nodes = drivers.into_iter().filter(|_| is_own_commit);
+        self.release_participants(query_id, driver.as_ref(), has_succeeded, other_nodes);
 
         // A watcher without clients reads the manifest only if the driver may not have cleaned up.
         let is_reader = watcher.is_none_or(|watcher| watcher.requested_at.is_some());
@@ -749,9 +805,33 @@ impl Scheduler {
         }
     }
 
+    /// Tells the nodes that `driver` has used, and `other_nodes`, that the query has ended.
+    fn release_participants(
+        &mut self,
+        query_id: QueryId,
+        driver: Option<&Driver>,
+        has_succeeded: bool,
+        other_nodes: impl IntoIterator<Item = NodeId>,
+    ) {
+        let mut participants: BTreeSet<_> =
+            driver.into_iter().flat_map(Driver::list_participants).chain(other_nodes).collect();
+        participants.remove(&self.context.node_id);
+        let successful_driver = driver.filter(|_| has_succeeded);
+        let report = successful_driver.and_then(Driver::create_cost_report);
+        let report = report.inspect(|report| self.context.costs.record_report(report));
+        for node_id in participants {
+            self.context.send(node_id, query_id, Body::Finished(report.clone()));
+        }
+        self.worker.release_query(&mut self.context, query_id);
+        if let Some(driver) = successful_driver {
+            driver.send_warm_ups(&mut self.context);
+        }
+    }
+
     /// Ends this node's part in a query whose outcome it cannot learn. If the query is in the
     /// ledger, the standby or a sweep gives it another driver.
     fn abandon_query(&mut self, query_id: QueryId, error: Error) {
+        self.discard_provisional_query(query_id);
         self.watchers.remove(&query_id);
         // A commit in progress may be applied, and only its driver can record that outcome.
         if !self.drivers.get(&query_id).is_some_and(Driver::is_committing) {

@@ -8,6 +8,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use shoal_core::{AttemptId, ErrorKind, NodeId, QueryId, Result};
 use shoal_ledger::{Epoch, Manifest, Outcome, Period, QueryHeader};
+use shoal_scheduler::AcceptRule;
 
 use crate::clients::{TABLE_NAME, TAKEOVER_TIMEOUT, decode_rows};
 use crate::scenario::FAULTS_END;
@@ -37,6 +38,8 @@ pub struct Statistics {
     pub refused_count: u64,
     /// Result files that attempts wrote.
     pub upload_count: u64,
+    /// Queries that were committed without an accept record, after another in the same write.
+    pub shared_count: u64,
 }
 
 impl AddAssign for Statistics {
@@ -49,6 +52,7 @@ impl AddAssign for Statistics {
         self.death_count += other.death_count;
         self.refused_count += other.refused_count;
         self.upload_count += other.upload_count;
+        self.shared_count += other.shared_count;
     }
 }
 
@@ -100,9 +104,10 @@ impl Checker {
             let number = number.parse().expect("the key names an epoch");
             self.drivers.entry(parse_query_id()).or_default().remove(&number);
         } else if key.ends_with(".manifest") {
-            let manifest = parse_manifest(value);
-            self.commit_times.entry(manifest.header.query_id).or_insert(now);
-            self.manifests.entry(manifest.header.query_id).or_insert(manifest);
+            for manifest in parse_manifests(value) {
+                self.commit_times.entry(manifest.header.query_id).or_insert(now);
+                self.manifests.entry(manifest.header.query_id).or_insert(manifest);
+            }
         }
     }
 }
@@ -118,6 +123,17 @@ fn parse_record<T: DeserializeOwned>(bytes: &[u8]) -> (T, &[u8]) {
     let envelope: Envelope<T> =
         serde_json::from_slice(&bytes[..line_end]).expect("the header is JSON");
     (envelope.record, &bytes[line_end + 1..])
+}
+
+/// The bits of an ID that hold its index in a shared manifest.
+const SHARED_INDEX_MASK: u128 = 0xf << 31;
+
+fn parse_manifests(bytes: &[u8]) -> Vec<Manifest> {
+    let (serde_json::Value::Array(sizes), mut body) = parse_record(bytes) else {
+        return vec![parse_manifest(bytes)];
+    };
+    let records = sizes.iter().map(|size| body.split_off(..size.as_u64()? as usize));
+    records.map(|record| parse_manifest(record.expect("the body has each size"))).collect()
 }
 
 fn parse_manifest(bytes: &[u8]) -> Manifest {
@@ -137,6 +153,21 @@ impl World {
             let period_start = committed_at.filter(|&time| time <= submitted_at + retention);
             self.get_now() > period_start.unwrap_or(submitted_at) + retention
         })
+    }
+
+    /// P2 and P3: a query has records under one ID only, and none until its snapshots are confirmed.
+    pub(crate) fn verify_paths(&self) -> Result<(), String> {
+        let Checker { drivers, manifests, .. } = &self.checker;
+        let has_record = |id| drivers.contains_key(&id) || manifests.contains_key(&id);
+        for query in &self.queries {
+            if query.id != query.submitted_id && has_record(query.submitted_id) {
+                return Err(format!("query {} took both paths", query.id));
+            }
+            if query.accept_rule == AcceptRule::Unchecked && has_record(query.id) {
+                return Err(format!("query {} was recorded on unconfirmed snapshots", query.id));
+            }
+        }
+        Ok(())
     }
 
     /// P2 and P3: a client learns only of a durable query, and always of the same snapshots.
@@ -250,9 +281,10 @@ impl World {
                 continue;
             }
             let period = Period::from_id(query_id).expect("the ID is of format 3");
-            let key = format!("results/{period}/{query_id}.manifest");
-            if self.objects.get_object(&key).is_none_or(|stored| parse_manifest(stored) != manifest)
-            {
+            let key_id = QueryId(query_id.0 & !SHARED_INDEX_MASK);
+            statistics.shared_count += u64::from(key_id != query_id);
+            let stored = self.objects.get_object(&format!("results/{period}/{key_id}.manifest"));
+            if stored.is_none_or(|stored| !parse_manifests(stored).contains(&manifest)) {
                 return Err(format!("the manifest of query {query_id} was lost or replaced"));
             }
             let query = &self.queries[index];

@@ -9,7 +9,7 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use shoal_core::{NodeId, Priority, QueryId, Result, WorkloadClass};
 use shoal_ledger::{Lookup, Manifest, Outcome, QueryHeader, ResultFile, create_query_id};
-use shoal_scheduler::{Event, Progress, Submission};
+use shoal_scheduler::{AcceptRule, Event, Progress, Submission};
 
 use crate::node::{LookupPurpose, Step};
 use crate::scenario::{ACTIVE_PERIOD, USER_QUERY_LIMIT, draw_duration, draw_log_millis};
@@ -20,17 +20,26 @@ use crate::world::{Occurrence, World};
 
 pub(crate) const TABLE_NAME: &str = "lake.table";
 pub(crate) const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(60);
+const BURST_PERIOD: Duration = Duration::from_millis(100);
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy)]
 pub(crate) enum ClientStep {
     Submit,
+    /// The catalog answers for an unchecked query at this node.
+    CheckSnapshots(NodeId),
     Reattach,
-    Poll { is_cancel: bool },
+    Poll {
+        is_cancel: bool,
+    },
 }
 
 pub(crate) struct Query {
+    /// It differs from `submitted_id` once the query has chosen a shared manifest.
     pub(crate) id: QueryId,
+    pub(crate) submitted_id: QueryId,
+    /// It stays [`AcceptRule::Unchecked`] if the snapshots are stale.
+    pub(crate) accept_rule: AcceptRule,
     pub(crate) shape: QueryShape,
     pub(crate) statement_timeout: Option<Duration>,
     pub(crate) is_cancel_planned: bool,
@@ -38,7 +47,6 @@ pub(crate) struct Query {
     /// The header that a client was first shown.
     pub(crate) acknowledged: Option<QueryHeader>,
     class: WorkloadClass,
-    is_keyed: bool,
     /// A client that never reattaches leaves its query to the standby and the sweep.
     will_reattach: bool,
     waiting_at: BTreeSet<NodeId>,
@@ -50,10 +58,16 @@ impl Query {
         timeline: &mut Timeline<Occurrence>,
         index: usize,
         retention: Duration,
+        burst_start: Option<Time>,
     ) -> Self {
+        let id = create_query_id(random.random::<u128>() as u64, STORE_EPOCH, retention, 0);
         let query = Self {
-            id: create_query_id(random.random::<u128>() as u64, STORE_EPOCH, retention, 0),
-            shape: QueryShape::generate(random),
+            id,
+            submitted_id: id,
+            shape: match burst_start {
+                Some(_) => QueryShape::generate_short(random),
+                None => QueryShape::generate(random),
+            },
             statement_timeout: random
                 .random_bool(0.05)
                 .then(|| draw_log_millis(random, 10.0, 20_000.0)),
@@ -65,16 +79,23 @@ impl Query {
             } else {
                 WorkloadClass::Analyst
             },
-            is_keyed: random.random_bool(0.25),
+            accept_rule: match (random.random_bool(0.25), index % 3) {
+                (true, _) => AcceptRule::Keyed,
+                (false, 1) => AcceptRule::Unchecked,
+                (false, _) => AcceptRule::IfSlow,
+            },
             will_reattach: random.random_bool(0.6),
             waiting_at: BTreeSet::new(),
         };
-        let start = draw_duration(random, ACTIVE_PERIOD);
+        let start = match burst_start {
+            Some(start) => start + draw_duration(random, BURST_PERIOD),
+            None => draw_duration(random, ACTIVE_PERIOD),
+        };
         timeline.schedule_at(start, Occurrence::Client(index, ClientStep::Submit));
         let mut later_steps = vec![ClientStep::Poll { is_cancel: query.is_cancel_planned }];
         later_steps.extend([ClientStep::Poll { is_cancel: false }; 3]);
         later_steps.extend([ClientStep::Reattach; 2]);
-        if query.is_keyed {
+        if query.accept_rule == AcceptRule::Keyed {
             later_steps.extend([ClientStep::Submit; 2]);
         }
         for step in later_steps {
@@ -91,21 +112,36 @@ impl World {
     pub(crate) fn find_query_index(&self, query_id: QueryId) -> usize {
         self.queries
             .iter()
-            .position(|query| query.id == query_id)
+            .position(|query| [query.id, query.submitted_id].contains(&query_id))
             .expect("only submitted IDs occur")
     }
 
+    pub(crate) fn is_in_burst(&self, index: usize) -> bool {
+        index >= self.scenario.query_count
+    }
+
     pub(crate) fn run_client(&mut self, index: usize, step: ClientStep) -> Result<(), String> {
+        if let ClientStep::CheckSnapshots(node_id) = step {
+            return self.check_snapshots(index, node_id);
+        }
         let Some(node_id) = self.choose_serving_node() else {
             if matches!(step, ClientStep::Reattach) {
                 self.schedule_reattach(index);
             }
             return Ok(());
         };
+        let is_in_burst = self.is_in_burst(index);
         let query = &mut self.queries[index];
         let query_id = query.id;
         match step {
+            // Only the queries of one node can share a write.
+            ClientStep::Submit if is_in_burst && query.submitted_at.is_none() => {
+                let burst_node = self.burst_node.filter(|id| self.is_serving(*id));
+                self.burst_node = burst_node.or(Some(node_id));
+                self.submit_query(index, burst_node.unwrap_or(node_id))
+            }
             ClientStep::Submit => self.submit_query(index, node_id),
+            ClientStep::CheckSnapshots(_) => Ok(()),
             ClientStep::Reattach if query.acknowledged.is_none() => Ok(()),
             ClientStep::Reattach => {
                 query.waiting_at.insert(node_id);
@@ -138,7 +174,37 @@ impl World {
         }
         query.submitted_at.get_or_insert(now);
         query.waiting_at.insert(node_id);
+        if query.accept_rule == AcceptRule::Unchecked {
+            let step = Occurrence::Client(index, ClientStep::CheckSnapshots(node_id));
+            self.timeline.schedule_after(draw_log_millis(&mut self.random, 1.0, 3000.0), step);
+        }
         self.run_step(node_id, Step::Event(Event::Submitted(submission)))
+    }
+
+    /// The repetition of a stale query would be like any other query, and is left out.
+    fn check_snapshots(&mut self, index: usize, node_id: NodeId) -> Result<(), String> {
+        let (query, are_current) = (&mut self.queries[index], self.random.random_bool(0.7));
+        if are_current {
+            query.accept_rule = AcceptRule::IfSlow;
+        } else {
+            query.waiting_at.clear();
+        }
+        let event = Event::SnapshotsChecked { query_id: query.id, are_current };
+        self.run_step(node_id, Step::Event(event))
+    }
+
+    /// Has any node repeat a failed write of shared manifests, and shows them if that succeeds.
+    pub(crate) fn confirm_commit(&mut self, manifests: Arc<[Arc<Manifest>]>) -> Result<(), String> {
+        for manifest in manifests.iter() {
+            let index = self.find_query_index(manifest.header.query_id);
+            self.queries[index].waiting_at.clear();
+        }
+        let Some(node_id) = self.choose_serving_node() else { return Ok(()) };
+        self.nodes[&node_id].spawn_task(|ledger| async move {
+            let is_committed = ledger.commit_shared(&manifests).await.is_ok();
+            Step::Confirmed(if is_committed { manifests.to_vec() } else { Vec::new() })
+        });
+        self.run_tasks(node_id)
     }
 
     fn plan_submission(&mut self, index: usize, node_id: NodeId) -> Submission {
@@ -157,7 +223,7 @@ impl World {
         Submission {
             header: Arc::new(header),
             graph,
-            is_keyed: query.is_keyed,
+            accept_rule: query.accept_rule,
             planning_time: Duration::ZERO,
         }
     }
@@ -195,7 +261,11 @@ impl World {
         Ok(())
     }
 
-    fn receive_outcome(&mut self, node_id: NodeId, manifest: Arc<Manifest>) -> Result<(), String> {
+    pub(crate) fn receive_outcome(
+        &mut self,
+        node_id: NodeId,
+        manifest: Arc<Manifest>,
+    ) -> Result<(), String> {
         let query_id = manifest.header.query_id;
         self.verify_outcome(self.find_query_index(query_id), &manifest)?;
         if let Outcome::Succeeded(result) = manifest.outcome.clone() {

@@ -31,8 +31,10 @@ impl World {
         let attempt_id = assignment.attempt_id;
         self.checker.record_attempt(attempt_id)?;
         let node = self.nodes.get_mut(&node_id).expect("the acting node is alive");
+        let query_id = assignment.query_id;
         node.attempts.insert(attempt_id, (assignment, inline_limit_bytes));
-        let delay = draw_log_millis(&mut self.random, 0.1, 100.0);
+        let is_in_burst = self.is_in_burst(self.find_query_index(query_id));
+        let delay = draw_log_millis(&mut self.random, 0.1, if is_in_burst { 10.0 } else { 100.0 });
         self.schedule_step(node_id, delay, Step::LoadInputs(attempt_id));
         Ok(())
     }

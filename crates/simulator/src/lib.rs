@@ -82,7 +82,7 @@ mod tests {
     fn quick_seeds_keep_every_promise() {
         let statistics = run_seeds(0..500).unwrap();
         assert!(statistics.succeeded_count > 1_000, "{statistics:?}");
-        assert!(statistics.takeover_count > 100, "{statistics:?}");
+        assert!(statistics.takeover_count > 100 && statistics.shared_count > 10, "{statistics:?}");
         assert!(statistics.refused_count > 10 && statistics.upload_count > 100, "{statistics:?}");
     }
 

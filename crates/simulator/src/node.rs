@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use futures::executor::LocalPool;
 use futures::task::LocalSpawnExt;
 use shoal_core::{Assignment, AttemptId, NodeId, Priority, QueryId, Result};
-use shoal_ledger::{Ledger, Lookup, Period, QueryHeader, RunningQuery};
+use shoal_ledger::{Ledger, Lookup, Manifest, Period, QueryHeader, RunningQuery};
 use shoal_scheduler::{Event, Peer, Scheduler, SchedulerOptions};
 
 use crate::clients::TAKEOVER_TIMEOUT;
@@ -40,6 +40,8 @@ pub(crate) enum Step {
     Uploaded(AttemptId, Vec<Vec<Row>>, Result<shoal_ledger::ResultFile>),
     /// A client's status request returned.
     LookedUp(QueryId, Result<Lookup>, LookupPurpose),
+    /// A peer's repetition has committed these shared manifests.
+    Confirmed(Vec<Arc<Manifest>>),
     ResultRead(QueryId, Result<Vec<Row>>),
     CollectedGarbage,
 }

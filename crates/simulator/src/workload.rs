@@ -126,6 +126,14 @@ impl QueryShape {
         shape
     }
 
+    /// Returns a query that often ends before it gets an accept record.
+    pub(crate) fn generate_short(random: &mut SmallRng) -> Self {
+        let mut shape = Self { stages: Vec::new(), total_work: Duration::ZERO };
+        let depth = random.random_range(0..2);
+        shape.add_stage(random, depth, 1, 2.0);
+        shape
+    }
+
     pub(crate) fn is_result_stage(&self, stage: StageIndex) -> bool {
         self.stages.iter().flat_map(|(.., inputs)| inputs).all(|input| input.stage != stage)
     }

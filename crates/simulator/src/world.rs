@@ -21,6 +21,7 @@ use crate::timeline::{Time, Timeline};
 const SEEDS_PER_GROUPED_SEED: u64 = 200;
 /// The share of the messages into a partition at which the connection times out.
 const CONNECTION_TIMEOUT_RATE: f64 = 0.05;
+const BURST_QUERY_COUNT: usize = 6;
 const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
 const GOSSIP_TIMEOUT: Duration = Duration::from_secs(4);
 /// Once all queries have ended, the cluster must be idle and the ledger clean within this time.
@@ -48,6 +49,7 @@ pub(crate) struct World {
     pub(crate) objects: Objects,
     pub(crate) outages: Outages,
     pub(crate) queries: Vec<Query>,
+    pub(crate) burst_node: Option<NodeId>,
     pub(crate) checker: Checker,
     /// The file that stands for the rows of an output, wherever that is held.
     pub(crate) uploaded_files: BTreeMap<shoal_core::AttemptId, (NodeId, shoal_ledger::ResultFile)>,
@@ -76,9 +78,14 @@ impl World {
             timeline.schedule_at(MIN_RETENTION, Occurrence::CollectGarbage);
         }
         timeline.schedule_at(FAULTS_END, Occurrence::CheckProgress);
-        let queries = (0..scenario.query_count)
+        // A burst of short queries begins just before a fault.
+        let fault_time = scenario.faults.first().map_or(Duration::from_secs(1), |&(time, _)| time);
+        let burst_start = fault_time.saturating_sub(Duration::from_millis(120));
+        let queries = (0..scenario.query_count + BURST_QUERY_COUNT)
             .map(|index| {
-                Query::generate(&mut random, &mut timeline, index, scenario.get_retention())
+                let burst_start = (index >= scenario.query_count).then_some(burst_start);
+                let retention = scenario.get_retention();
+                Query::generate(&mut random, &mut timeline, index, retention, burst_start)
             })
             .collect();
         Self {
@@ -89,6 +96,7 @@ impl World {
             objects: Objects::default(),
             outages: Outages::default(),
             queries,
+            burst_node: None,
             checker: Checker::default(),
             ledgers: LedgerClients::default(),
             uploaded_files: BTreeMap::new(),
@@ -105,7 +113,7 @@ impl World {
             match occurrence {
                 Occurrence::Node(node_id, step) => self.run_step(node_id, step)?,
                 Occurrence::Store(node_id, operation, sender) => {
-                    self.serve_request(node_id, &operation, sender)
+                    self.serve_request(node_id, &operation, sender)?
                 }
                 Occurrence::Client(index, step) => self.run_client(index, step)?,
                 Occurrence::Fault(kind) => self.inject_fault(kind),
@@ -199,13 +207,15 @@ impl World {
 
     /// Returns a node that a client could connect to now.
     pub(crate) fn choose_serving_node(&mut self) -> Option<NodeId> {
-        let now = self.get_now();
-        let serving: Vec<_> = self
-            .nodes
-            .values()
-            .filter(|node| node.is_serving && node.paused_until <= now)
-            .collect();
-        (!serving.is_empty()).then(|| serving[self.random.random_range(0..serving.len())].peer.id)
+        let serving: Vec<_> =
+            self.nodes.keys().copied().filter(|&it| self.is_serving(it)).collect();
+        (!serving.is_empty()).then(|| serving[self.random.random_range(0..serving.len())])
+    }
+
+    pub(crate) fn is_serving(&self, node_id: NodeId) -> bool {
+        self.nodes
+            .get(&node_id)
+            .is_some_and(|it| it.is_serving && it.paused_until <= self.get_now())
     }
 
     pub(crate) fn run_step(&mut self, node_id: NodeId, step: Step) -> Result<(), String> {
@@ -241,6 +251,9 @@ impl World {
             }
             Step::LookedUp(query_id, lookup, purpose) => {
                 self.handle_lookup(node_id, query_id, lookup, purpose)?
+            }
+            Step::Confirmed(manifests) => {
+                manifests.into_iter().try_for_each(|it| self.receive_outcome(node_id, it))?
             }
             Step::ResultRead(query_id, rows) => self.verify_result(query_id, rows)?,
         }
@@ -318,6 +331,11 @@ impl World {
                 Step::Event(Event::LedgerResponded(response))
             }),
             Action::RecordProfile(..) | Action::RecordUnconfirmedCommit(..) => {}
+            Action::RenameQuery { from, to } => {
+                let index = self.find_query_index(from);
+                self.queries[index].id = to;
+            }
+            Action::NotifyUnconfirmed(manifests, _) => self.confirm_commit(manifests)?,
             Action::Notify(query_id, progress) => {
                 self.notify_client(node_id, query_id, progress)?
             }
@@ -421,7 +439,7 @@ impl World {
         node_id: NodeId,
         operation: &Operation,
         sender: Option<ReplySender>,
-    ) {
+    ) -> Result<(), String> {
         let now = self.get_now();
         let reply = self.objects.apply_operation(now, operation);
         if let (Operation::Put(key, value) | Operation::Create(key, value), Ok(_)) =
@@ -429,10 +447,12 @@ impl World {
         {
             self.trace(format_args!("store writes {key} for {node_id}"));
             self.checker.record_write(self.get_now(), key, value);
+            self.verify_paths()?;
         }
         if let Some(sender) = sender {
             let latency = draw_log_millis(&mut self.random, 5.0, 60.0);
             self.schedule_step(node_id, latency, Step::StoreReply(sender, reply));
         }
+        Ok(())
     }
 }

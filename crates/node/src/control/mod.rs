@@ -33,7 +33,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use crate::ENGINE_VERSION;
 use crate::control::reservation::Reservation;
 use crate::control::unconfirmed_commits::record_unconfirmed_commit;
-use crate::control::waiters::{AcceptSender, OutcomeSender, Waiters};
+use crate::control::waiters::{AcceptSender, Acceptance, OutcomeSender, RecentManifests, Waiters};
 use crate::membership::labels::convert_member;
 use crate::memory::plans::PlanMemory;
 
@@ -94,6 +94,7 @@ pub(crate) struct ControlHandle {
     commands: mpsc::Sender<Command>,
     /// Holds at most one event for each attempt and each [`Reservation`], which the scheduler limits.
     events: mpsc::UnboundedSender<Event>,
+    recent_manifests: Arc<RecentManifests>,
     pub(crate) members: Arc<ArcSwap<Vec<Peer>>>,
     pub(crate) state: watch::Receiver<NodeState>,
     /// Apart from `state`, whose frequent changes would wake every waiting client.
@@ -116,12 +117,15 @@ impl ControlHandle {
         &self,
         submission: Submission,
         reservation: Reservation,
-    ) -> Result<Progress> {
+    ) -> Result<Acceptance> {
         self.call(|sender| Command::Submit(submission, reservation, sender)).await
     }
 
     pub(crate) async fn wait_for_outcome(&self, query_id: QueryId) -> Result<Arc<Manifest>> {
-        self.call(|sender| Command::WaitForOutcome(query_id, sender)).await
+        match self.recent_manifests.find_manifest(query_id) {
+            Some(manifest) => Ok(manifest),
+            None => self.call(|sender| Command::WaitForOutcome(query_id, sender)).await,
+        }
     }
 
     /// Returns the committed outcome, which is not the cancellation if another came first.
@@ -221,6 +225,7 @@ impl ControlLoop {
         let is_isolated = watch::Sender::new(false);
         let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_LENGTH);
         let (event_sender, events) = mpsc::unbounded_channel();
+        let waiters = Waiters::new();
         Self {
             scheduler,
             cluster,
@@ -235,6 +240,7 @@ impl ControlLoop {
             handle: ControlHandle {
                 commands: command_sender,
                 events: event_sender,
+                recent_manifests: Arc::clone(&waiters.recent_manifests),
                 members: Arc::new(ArcSwap::from_pointee(vec![local])),
                 state: state_receiver,
                 is_isolated: is_isolated.subscribe(),
@@ -243,7 +249,7 @@ impl ControlLoop {
             events,
             state,
             is_isolated,
-            waiters: Waiters::new(),
+            waiters,
             tasks: JoinSet::new(),
             attempts: HashMap::new(),
         }
@@ -294,7 +300,7 @@ impl ControlLoop {
                 self.submit_query(submission, sender)
             }
             Command::WaitForOutcome(query_id, sender) => {
-                match self.waiters.get_recent_manifest(query_id) {
+                match self.waiters.recent_manifests.find_manifest(query_id) {
                     Some(manifest) => drop(sender.send(Ok(manifest))),
                     None => {
                         self.waiters.add_outcome_waiter(query_id, sender);
@@ -422,6 +428,13 @@ impl ControlLoop {
                     (self.report_failure)(error);
                 }
                 self.waiters.notify(query_id, progress);
+            }
+            Action::RenameQuery { from, to } => {
+                self.history.rename_query(from, to);
+                self.waiters.rename_query(from, to);
+            }
+            Action::NotifyUnconfirmed(manifests, error) => {
+                self.waiters.notify_unconfirmed(&manifests, &error)
             }
             Action::RecordUnconfirmedCommit(query_id, profile) => {
                 let (ledger, history) = (Arc::clone(&self.ledger), Arc::clone(&self.history));

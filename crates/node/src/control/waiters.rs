@@ -4,9 +4,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quick_cache::Weighter;
-use quick_cache::unsync::Cache;
-use shoal_core::{QueryId, Result};
+use quick_cache::sync::Cache;
+use quick_cache::{OptionsBuilder, Weighter};
+use shoal_core::{Error, QueryId, Result};
 use shoal_ledger::{Manifest, Outcome, QueryHeader};
 use shoal_scheduler::Progress;
 use tokio::sync::oneshot;
@@ -19,13 +19,36 @@ const RECENT_MANIFEST_LIFETIME: Duration = Duration::from_secs(10);
 /// About the size of a result file's description, with its key and its checksum.
 const FILE_ENTRY_BYTES: usize = 192;
 
-pub(crate) type AcceptSender = oneshot::Sender<Result<Progress>>;
+/// The answer to a submission.
+pub(crate) enum Acceptance {
+    Durable(Progress),
+    Unconfirmed(UnconfirmedCommit),
+}
+
+/// See [`shoal_scheduler::Action::NotifyUnconfirmed`].
+pub(crate) struct UnconfirmedCommit {
+    pub(crate) manifests: Arc<[Arc<Manifest>]>,
+    /// Of the client's query in `manifests`.
+    pub(crate) index: usize,
+    pub(crate) error: Error,
+}
+
+pub(crate) type AcceptSender = oneshot::Sender<Result<Acceptance>>;
 pub(crate) type OutcomeSender = oneshot::Sender<Result<Arc<Manifest>>>;
 
 pub(crate) struct Waiters {
     accepts: HashMap<QueryId, Vec<AcceptSender>>,
     outcomes: HashMap<QueryId, Vec<OutcomeSender>>,
-    recent_manifests: Cache<QueryId, (Arc<Manifest>, Instant), ManifestWeighter>,
+    pub(crate) recent_manifests: Arc<RecentManifests>,
+}
+
+pub(crate) struct RecentManifests(Cache<QueryId, (Arc<Manifest>, Instant), ManifestWeighter>);
+
+impl RecentManifests {
+    pub(crate) fn find_manifest(&self, query_id: QueryId) -> Option<Arc<Manifest>> {
+        let (manifest, stored_at) = self.0.get(&query_id)?;
+        (stored_at.elapsed() < RECENT_MANIFEST_LIFETIME).then_some(manifest)
+    }
 }
 
 #[derive(Clone)]
@@ -48,7 +71,16 @@ impl Weighter<QueryId, (Arc<Manifest>, Instant)> for ManifestWeighter {
 
 impl Waiters {
     pub(crate) fn new() -> Self {
-        let recent_manifests = Cache::with_weighter(1024, RECENT_MANIFEST_BYTES, ManifestWeighter);
+        // With one shard, the largest manifest fits.
+        let options = OptionsBuilder::new()
+            .estimated_items_capacity(1024)
+            .weight_capacity(RECENT_MANIFEST_BYTES)
+            .shards(1)
+            .build()
+            .expect("the options are complete");
+        let cache =
+            Cache::with_options(options, ManifestWeighter, Default::default(), Default::default());
+        let recent_manifests = Arc::new(RecentManifests(cache));
         let (accepts, outcomes) = Default::default();
         Self { accepts, outcomes, recent_manifests }
     }
@@ -63,22 +95,37 @@ impl Waiters {
         senders.push(sender);
     }
 
-    pub(crate) fn get_recent_manifest(&self, query_id: QueryId) -> Option<Arc<Manifest>> {
-        let (manifest, stored_at) = self.recent_manifests.get(&query_id)?;
-        (stored_at.elapsed() < RECENT_MANIFEST_LIFETIME).then(|| Arc::clone(manifest))
+    pub(crate) fn rename_query(&mut self, from: QueryId, to: QueryId) {
+        if let Some(senders) = self.accepts.remove(&from) {
+            self.accepts.insert(to, senders);
+        }
+    }
+
+    pub(crate) fn remove_accept_waiters(&mut self, query_id: QueryId) -> Vec<AcceptSender> {
+        self.accepts.remove(&query_id).unwrap_or_default()
+    }
+
+    pub(crate) fn notify_unconfirmed(&mut self, manifests: &Arc<[Arc<Manifest>]>, error: &Error) {
+        for (index, manifest) in manifests.iter().enumerate() {
+            for sender in self.remove_accept_waiters(manifest.header.query_id) {
+                let (manifests, error) = (Arc::clone(manifests), error.clone());
+                let commit = UnconfirmedCommit { manifests, index, error };
+                let _ = sender.send(Ok(Acceptance::Unconfirmed(commit)));
+            }
+        }
     }
 
     /// A send fails only if its client has disconnected, which changes nothing for the query.
     pub(crate) fn notify(&mut self, query_id: QueryId, progress: Result<Progress>) {
-        for sender in self.accepts.remove(&query_id).unwrap_or_default() {
-            let _ = sender.send(progress.clone());
+        if let Ok(Progress::Finished(manifest)) = &progress {
+            self.recent_manifests.0.insert(query_id, (Arc::clone(manifest), Instant::now()));
+        }
+        for sender in self.remove_accept_waiters(query_id) {
+            let _ = sender.send(progress.clone().map(Acceptance::Durable));
         }
         let outcome = match progress {
             Ok(Progress::Accepted { .. }) => return,
-            Ok(Progress::Finished(manifest)) => {
-                self.recent_manifests.insert(query_id, (Arc::clone(&manifest), Instant::now()));
-                Ok(manifest)
-            }
+            Ok(Progress::Finished(manifest)) => Ok(manifest),
             Err(error) => Err(error),
         };
         for sender in self.outcomes.remove(&query_id).unwrap_or_default() {

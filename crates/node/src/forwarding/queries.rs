@@ -36,6 +36,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::control::ControlHandle;
+use crate::control::waiters::{Acceptance, UnconfirmedCommit};
 use crate::peers::requests::{RequestKind, send_request};
 use crate::readiness::store_access::may_be_local_fault;
 use crate::submission::acceptance::{Preparation, convert_lookup};
@@ -62,6 +63,7 @@ const REMEMBERED_QUERY_COUNT: usize = 4096;
 enum Request {
     Submit { query_id: QueryId, request: EncodedRequest },
     ConfirmAccept { header: Bytes, graph: Arc<QueryGraph> },
+    CommitShared(Vec<Bytes>),
     FindQuery(QueryId),
     WaitForOutcome(QueryId),
     Cancel(QueryId),
@@ -436,15 +438,30 @@ impl NodeService {
         preparation: Preparation,
         submission: Submission,
     ) -> Result<Progress> {
-        let error = match self.submit_prepared(preparation).await {
+        let error = match self.submit_to_scheduler(preparation).await {
             Err(error) if error.kind == ErrorKind::Unavailable => error,
-            outcome => return outcome,
+            outcome => return self.confirm_acceptance(outcome?).await,
         };
         let request =
             Request::ConfirmAccept { header: submission.header.encode(), graph: submission.graph };
         match timeout(CONFIRMATION_TIMEOUT, self.forwarder.ask_substitutes(&request)).await {
             Ok(Some(Ok(progress))) => EncodedProgress::decode(progress),
             _ => Err(error),
+        }
+    }
+
+    /// Has a peer repeat the write of shared manifests if it failed here. Their queries must never get
+    /// an accept record, because the failed write may still be applied.
+    pub(crate) async fn confirm_acceptance(&self, acceptance: Acceptance) -> Result<Progress> {
+        let UnconfirmedCommit { manifests, index, error } = match acceptance {
+            Acceptance::Durable(progress) => return Ok(progress),
+            Acceptance::Unconfirmed(commit) => commit,
+        };
+        let failure = self.store_access.observe_ledger(Err(error)).await;
+        let request = Request::CommitShared(manifests.iter().map(|it| it.encode()).collect());
+        match timeout(CONFIRMATION_TIMEOUT, self.forwarder.ask_substitutes(&request)).await {
+            Ok(Some(Ok(()))) => Ok(Progress::Finished(Arc::clone(&manifests[index]))),
+            _ => failure,
         }
     }
 
@@ -475,6 +492,11 @@ impl NodeService {
                 encode_value(&EncodedProgress::new(
                     read_progress(&self.ledger, header.query_id).await?,
                 ))
+            }
+            Request::CommitShared(records) => {
+                let manifests = records.iter().map(|it| Manifest::decode(it).map(Arc::new));
+                let manifests = manifests.collect::<Result<Vec<_>>>()?;
+                encode_value(&self.ledger.commit_shared(&manifests).await?)
             }
             Request::FindQuery(query_id) => {
                 encode_value(&EncodedProgress::new(read_progress(&self.ledger, query_id).await?))

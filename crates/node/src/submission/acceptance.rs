@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 use shoal_core::{QueryId, Result};
 use shoal_ledger::{IdempotencyKey, Lookup, Period, QueryHeader};
 use shoal_monitor::PlanningTimes;
-use shoal_scheduler::{AdmissionRequest, Progress, Submission};
+use shoal_scheduler::{AcceptRule, AdmissionRequest, Progress, Submission};
 
 use crate::control::reservation::Reservation;
+use crate::control::waiters::Acceptance;
 use crate::sharing::Role;
 use crate::submission::service::NodeService;
 
@@ -50,12 +51,13 @@ impl NodeService {
         mut planned: PlannedSubmission,
         mut key: Option<IdempotencyKey>,
         reservation: Reservation,
-    ) -> Result<Progress> {
-        let progress = self.submit_planned(&mut planned, key.as_mut(), reservation).await?;
+    ) -> Result<Acceptance> {
+        let progress = match self.submit_planned(&mut planned, key.as_mut(), reservation).await? {
+            Acceptance::Durable(it) if *it.get_header() == *planned.submission.header => it,
+            // It is another submission's query, or has a shared manifest, which is never late.
+            acceptance => return Ok(acceptance),
+        };
         let header = progress.get_header();
-        if *header != *planned.submission.header {
-            return Ok(progress);
-        }
         let is_finished = matches!(progress, Progress::Finished(_));
         let check_binding = async {
             let Some(key) = &mut key else { return Ok(false) };
@@ -68,8 +70,9 @@ impl NodeService {
         let corrected_time = self.ledger.get_store_time() - planned.started_at.elapsed();
         let clock_error = corrected_time.measure_since(header.accepted_at);
         let may_have_expired = clock_error > header.retention.unwrap_or_default() / 2;
-        if !is_rebound && (planned.submission.is_keyed || !may_have_expired) {
-            return Ok(progress);
+        let is_keyed = planned.submission.accept_rule == AcceptRule::Keyed;
+        if !is_rebound && (is_keyed || !may_have_expired) {
+            return Ok(Acceptance::Durable(progress));
         }
 
         tracing::warn!(?clock_error, is_rebound, "a query's accept is stale, so it is repeated");
@@ -92,13 +95,13 @@ impl NodeService {
         PlannedSubmission { submission, times, role, .. }: &mut PlannedSubmission,
         key: Option<&mut IdempotencyKey>,
         reservation: Reservation,
-    ) -> Result<Progress> {
+    ) -> Result<Acceptance> {
         if let Some(key) = key {
             // A query that is refused for its cost must not write a binding.
             self.control.check_planned_query(submission.clone()).await?;
             let lookup = self.ledger.bind_key(key, Arc::make_mut(&mut submission.header)).await?;
             if let Some(progress) = convert_lookup(lookup) {
-                return Ok(progress);
+                return Ok(Acceptance::Durable(progress));
             }
         }
         self.monitor.get_history().record_planning(submission.header.query_id, *times);

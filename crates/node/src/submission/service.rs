@@ -19,7 +19,7 @@ use shoal_ledger::{Ledger, Manifest, Outcome, QueryHeader, parse_log_days};
 use shoal_monitor::{Monitor, Overview, PlanningTimes, QueryRecord, QueryReport};
 use shoal_pgcatalog::{Backends, QueryLimiter, SystemCatalog};
 use shoal_planner::SplitOptions;
-use shoal_scheduler::{AdmissionRequest, Progress, Submission};
+use shoal_scheduler::{AcceptRule, AdmissionRequest, Progress, Submission};
 use shoal_server::{
     Permit, PollingService, QueryRequest, QueryResult, QueryService, RequestMemory,
 };
@@ -29,6 +29,7 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::ENGINE_VERSION;
+use crate::control::waiters::Acceptance;
 use crate::control::{ControlHandle, report_shutdown};
 use crate::forwarding::queries::Forwarder;
 use crate::memory::guard::is_memory_short;
@@ -303,8 +304,13 @@ impl NodeService {
     }
 
     pub(crate) async fn submit_prepared(&self, preparation: Preparation) -> Result<Progress> {
+        let acceptance = self.submit_to_scheduler(preparation).await?;
+        self.confirm_acceptance(acceptance).await
+    }
+
+    pub(crate) async fn submit_to_scheduler(&self, preparation: Preparation) -> Result<Acceptance> {
         match preparation {
-            Preparation::Existing(progress) => Ok(progress),
+            Preparation::Existing(progress) => Ok(Acceptance::Durable(progress)),
             Preparation::Planned(planned, key, reservation) => {
                 let outcome = self.accept_query(*planned, key, reservation).await;
                 self.store_access.observe_ledger(outcome).await
@@ -447,7 +453,8 @@ impl NodeService {
         };
         let planning_time = started_at.elapsed();
         let times = PlanningTimes::new(catalog_time, planning_time);
-        let submission = Submission { header: Arc::new(header), graph, is_keyed, planning_time };
+        let accept_rule = if is_keyed { AcceptRule::Keyed } else { AcceptRule::IfSlow };
+        let submission = Submission { header: Arc::new(header), graph, accept_rule, planning_time };
         Ok(PlannedSubmission { submission, times, started_at, role })
     }
 

@@ -8,9 +8,10 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use shoal_core::{NodeId, Priority, QueryId, WorkloadClass};
-use shoal_ledger::{Manifest, Outcome, QueryHeader, SavedResult};
+use shoal_ledger::{Manifest, Outcome, QueryHeader, SavedResult, create_query_id};
 use shoal_scheduler::{
-    Action, AdmissionRequest, Event, Message, Peer, Progress, SchedulerOptions, Submission,
+    AcceptRule, Action, AdmissionRequest, Event, Message, Peer, Progress, SchedulerOptions,
+    Submission,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -272,7 +273,8 @@ impl LoadWorld {
     }
 
     fn connect_client(&mut self, mut client: Client) {
-        let (now, query_id) = (self.get_now(), QueryId(self.random.random()));
+        let (now, random_bits) = (self.get_now(), self.random.random::<u128>() as u64);
+        let query_id = create_query_id(random_bits, STORE_EPOCH + now, Duration::from_hours(24), 0);
         let scheduler = &self.get_machine(client.node_id).node.scheduler;
         let driver = scheduler.choose_driver(client.query.class, query_id.0 as u64);
         client.node_id =
@@ -300,12 +302,13 @@ impl LoadWorld {
         let PlannedQuery { class, user, graph, .. } = &client.query;
         let priority =
             Priority { class: *class, accepted_at_micros: (STORE_EPOCH + client.arrived_at).0 };
-        let header =
-            QueryHeader { user: user.clone(), ..node.create_header(now, query_id, priority) };
+        let header = node.create_header(now, query_id, priority);
+        // Unlike a real node, this one may not have set its clock yet.
+        let header = QueryHeader { user: user.clone(), retention: None, ..header };
         let submission = Submission {
             header: Arc::new(header),
             graph: Arc::new(graph.clone()),
-            is_keyed: false,
+            accept_rule: AcceptRule::IfSlow,
             planning_time: Duration::ZERO,
         };
         let class = *class;
@@ -460,7 +463,13 @@ impl LoadWorld {
                     (None, _) => {}
                 }
             }
+            Action::RenameQuery { from, to } => {
+                if let Some(client) = self.clients.remove(&from) {
+                    self.clients.insert(to, client);
+                }
+            }
             Action::Notify(_, Err(_))
+            | Action::NotifyUnconfirmed(..)
             | Action::ImportOutput(..)
             | Action::RecordProfile(..)
             | Action::AwaitSharedOutcome(..)

@@ -1,7 +1,7 @@
 use super::*;
 use crate::driver::Driver;
 use crate::durable::Request;
-use crate::{Action, LedgerRequest, Submission};
+use crate::{AcceptRule, Action, LedgerRequest, Submission};
 
 fn create_graph() -> QueryGraph {
     QueryGraph { stages: vec![create_scan(1)], result_schema: Bytes::new() }
@@ -26,7 +26,7 @@ fn driver_that_was_paused_during_a_checkpoint_looks_for_a_successor_at_once() {
         let submission = Submission {
             header: create_header(WorkloadClass::Analyst).into(),
             graph: create_graph().into(),
-            is_keyed: false,
+            accept_rule: AcceptRule::Keyed,
             planning_time: Duration::ZERO,
         };
         let driver = &mut Driver::start(context, submission);

@@ -1,0 +1,149 @@
+//! Gives a query that succeeds quickly one ledger write, which it shares with others.
+//!
+//! A query starts under a *provisional* ID that no client knows, and writes no record. It then takes
+//! one of two paths, irrevocably and before any write, because a write can land late:
+//!
+//! - It gets an accept record under that ID, and continues like any other.
+//! - It gets a new ID, which names a shared manifest. No other node learns that ID before the commit,
+//!   so no other outcome can compete.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use shoal_core::QueryId;
+use shoal_ledger::{MAX_INLINE_BYTES, MAX_SHARED_MANIFESTS, Manifest, Outcome, create_shared_ids};
+
+use crate::context::Context;
+use crate::driver::Driver;
+use crate::durable::Request;
+use crate::{AcceptRule, Action, Submission};
+
+/// A query that runs for longer gets its accept record.
+const ACCEPT_DELAY: Duration = Duration::from_millis(100);
+/// A manifest waits for others for at most the latency of a write divided by this.
+const COMMIT_DELAY_DIVISOR: u32 = 4;
+/// Bounds that wait while the store is slow.
+const MAX_COMMIT_DELAY: Duration = Duration::from_millis(25);
+
+#[derive(Default)]
+pub(crate) struct ShortPath {
+    /// The queries that have not chosen their path, each with the time of its accept.
+    provisional: BTreeMap<QueryId, (Submission, Instant)>,
+    /// The manifests of the next write, with their drivers, and when the first was added.
+    queued: Vec<(Manifest, Driver)>,
+    queued_at: Option<Instant>,
+    /// By the first ID of each write in flight: its start, and the drivers of its queries.
+    writes: BTreeMap<QueryId, (Instant, Vec<Driver>)>,
+    /// Of the latest write.
+    write_latency: Option<Duration>,
+}
+
+/// The path that a provisional query takes.
+pub(crate) enum PathChoice {
+    Accept(Submission),
+    Share(QueryId),
+}
+
+impl ShortPath {
+    pub(crate) fn add_query(&mut self, now: Instant, submission: Submission) {
+        self.provisional.insert(submission.header.query_id, (submission, now + ACCEPT_DELAY));
+    }
+
+    pub(crate) fn confirm_snapshots(&mut self, query_id: QueryId) {
+        if let Some((submission, _)) = self.provisional.get_mut(&query_id) {
+            submission.accept_rule = AcceptRule::IfSlow;
+        }
+    }
+
+    /// Returns whether the query was provisional.
+    pub(crate) fn remove_query(&mut self, query_id: QueryId) -> bool {
+        self.provisional.remove(&query_id).is_some()
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.queued.is_empty() && self.writes.is_empty()
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<Instant> {
+        let confirmed =
+            self.provisional.values().filter(|(it, _)| it.accept_rule == AcceptRule::IfSlow);
+        let write_due = self.queued_at.map(|time| time + self.get_commit_delay());
+        confirmed.map(|&(_, accept_due)| accept_due).chain(write_due).min()
+    }
+
+    /// Removes a query whose path is decided, if there is one.
+    pub(crate) fn choose_path(
+        &mut self,
+        now: Instant,
+        drivers: &BTreeMap<QueryId, Driver>,
+    ) -> Option<PathChoice> {
+        let mut decided = self.provisional.extract_if(.., |query_id, (submission, accept_due)| {
+            submission.accept_rule == AcceptRule::IfSlow
+                && (*accept_due <= now || drivers[query_id].get_held_outcome().is_some())
+        });
+        let (query_id, (submission, _)) = decided.next()?;
+        Some(match drivers[&query_id].get_held_outcome() {
+            // The keys of result files have the provisional ID, and a failure may have left some.
+            Some(Outcome::Succeeded(result)) if result.files.is_empty() => {
+                PathChoice::Share(query_id)
+            }
+            _ => PathChoice::Accept(submission),
+        })
+    }
+
+    /// Adds the held outcome of `driver` to the next write.
+    pub(crate) fn queue_manifest(&mut self, context: &mut Context, mut driver: Driver) {
+        let manifest = driver.take_manifest(context).expect("the driver holds an outcome");
+        let queued_bytes: usize = self.queued.iter().map(|(it, _)| measure_manifest(it)).sum();
+        // The reader of one manifest reads them all.
+        if self.queued.len() == MAX_SHARED_MANIFESTS
+            || queued_bytes + measure_manifest(&manifest) > MAX_INLINE_BYTES
+        {
+            self.write_manifests(context);
+        }
+        self.queued.push((manifest, driver));
+        self.queued_at.get_or_insert(context.now);
+    }
+
+    /// Starts the next write, unless it should wait for a query that is provisional or being planned.
+    pub(crate) fn write_if_due(&mut self, context: &mut Context, planning_count: usize) {
+        let is_alone = self.provisional.is_empty() && planning_count == 0;
+        if self
+            .queued_at
+            .is_some_and(|time| is_alone || time + self.get_commit_delay() <= context.now)
+        {
+            self.write_manifests(context);
+        }
+    }
+
+    fn get_commit_delay(&self) -> Duration {
+        MAX_COMMIT_DELAY.min(self.write_latency.unwrap_or(Duration::MAX) / COMMIT_DELAY_DIVISOR)
+    }
+
+    fn write_manifests(&mut self, context: &mut Context) {
+        self.queued_at = None;
+        let (mut manifests, drivers): (Vec<_>, Vec<_>) = self.queued.drain(..).unzip();
+        let Some(first) = manifests.first() else { return };
+        let query_ids = create_shared_ids(first.header.query_id, manifests.len());
+        self.writes.insert(query_ids[0], (context.now, drivers));
+        for (manifest, to) in manifests.iter_mut().zip(query_ids) {
+            let from = std::mem::replace(&mut manifest.header.query_id, to);
+            context.emit(Action::RenameQuery { from, to });
+        }
+        context.call_ledger(Request::CommitShared(manifests.into_iter().map(Arc::new).collect()));
+    }
+
+    /// Returns the drivers of the write whose first query is `query_id`.
+    pub(crate) fn finish_write(&mut self, now: Instant, query_id: QueryId) -> Vec<Driver> {
+        let (started_at, drivers) = self.writes.remove(&query_id).expect("a write ends once");
+        self.write_latency = Some(now - started_at);
+        drivers
+    }
+}
+
+/// Returns the size of the parts that can be large.
+fn measure_manifest(Manifest { header, outcome, .. }: &Manifest) -> usize {
+    let result_bytes = if let Outcome::Succeeded(it) = outcome { it.inline.len() } else { 0 };
+    result_bytes + header.sql.len() + header.parameters.iter().map(String::len).sum::<usize>()
+}
