@@ -145,6 +145,10 @@ impl Ledger {
             }
             // It has expired, unless its accept record is still being written.
             Lookup::Unknown if self.store.get_uptime() > files.written_at + MIN_RETENTION => {}
+            // Its accept record may be waiting for the space.
+            Lookup::Unknown if files.is_discarded => {
+                return self.delete_keys(files.unpinned_sizes.into_keys().collect()).await;
+            }
             Lookup::Running(_) | Lookup::Unknown => return Ok(()),
         }
         let mut written_files = self.written_files.lock();

@@ -2,6 +2,9 @@
 //!
 //! A driver sends its measurements to every node that took part in the query. So a node knows the
 //! cost of a dashboard's panels before it first drives one of them.
+//!
+//! Each *size class* of a shape has a rate of its own. A refresh whose results are cached reads little,
+//! so its time is mostly fixed costs, and its rate would overstate a query that reads all files.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,7 +27,7 @@ const FIRST_QUERY_SHARE: f64 = 0.3;
 const SHAPE_DECAY: f64 = 0.75;
 /// The same for the mean of all queries.
 const MEAN_DECAY: f64 = 0.98;
-/// A shape is forgotten after between this many others and twice as many.
+/// A rate is forgotten after between this many others and twice as many.
 const GENERATION_LENGTH: usize = 8192;
 
 const YIELD_FACTOR: f64 = 2.5;
@@ -37,6 +40,16 @@ pub(crate) struct Work {
     pub(crate) input_bytes: u64,
     /// Whether most of those bytes are scanned by stages that pass all their rows on.
     pub(crate) has_row_shuffle: bool,
+}
+
+/// A shape and a size class.
+type RateKey = (u64, u32);
+
+impl Work {
+    /// The sizes of a class differ by a factor of four at most.
+    fn get_rate_key(self) -> RateKey {
+        (self.shape, (self.input_bytes / QUERY_OVERHEAD_BYTES).max(1).ilog(4))
+    }
 }
 
 impl From<&QueryGraph> for Work {
@@ -58,12 +71,13 @@ impl From<&QueryGraph> for Work {
 }
 
 /// What the driver of a successful query measured.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CostReport {
     /// With the CPU time of all threads on all nodes.
     pub(crate) query: (Work, Duration),
     /// With the compute time of the winning attempts.
     pub(crate) stages: Vec<(Work, Duration)>,
+    pub(crate) has_result_files: bool,
 }
 
 /// A ratio of decaying sums, so that large inputs have the most weight.
@@ -72,6 +86,8 @@ struct Rate {
     nanos: f64,
     bytes: f64,
     sample_count: u64,
+    /// Whether the query of any sample had.
+    has_result_files: bool,
 }
 
 impl Rate {
@@ -80,6 +96,7 @@ impl Rate {
             nanos: decay * self.nanos + time.as_nanos().max(1) as f64,
             bytes: decay * self.bytes + work.input_bytes.max(1) as f64,
             sample_count: self.sample_count + 1,
+            ..self
         }
     }
 
@@ -89,8 +106,8 @@ impl Rate {
 }
 
 pub(crate) struct CostModel {
-    /// By shape, with the newer generation first.
-    rates: [BTreeMap<u64, Rate>; 2],
+    /// The newer generation is first.
+    rates: [BTreeMap<RateKey, Rate>; 2],
     /// Indexed by [`Work::has_row_shuffle`].
     mean_query_rates: [Rate; 2],
     /// The latest costs of queries of known shapes, each divided by its estimate.
@@ -104,14 +121,15 @@ impl CostModel {
         let mean_query_rates = INITIAL_QUERY_NANOS_PER_BYTE.map(|rate| Rate {
             nanos: rate * bytes,
             bytes,
-            sample_count: 0,
+            ..Rate::default()
         });
         Self { rates: Default::default(), mean_query_rates, errors: SlidingWindow::default() }
     }
 
     pub(crate) fn record_report(&mut self, report: &CostReport) {
         let (mut work, mut cpu_time) = report.query;
-        match self.find_rate(work.shape).map_or(0, |rate| rate.sample_count) {
+        let query_key = work.get_rate_key();
+        match self.find_rate(query_key).map_or(0, |rate| rate.sample_count) {
             // Its weight is reduced too, so that the second query of the shape prevails.
             0 => {
                 work.input_bytes = (FIRST_QUERY_SHARE * work.input_bytes as f64) as u64;
@@ -122,23 +140,36 @@ impl CostModel {
         }
         let mean_rate = &mut self.mean_query_rates[usize::from(work.has_row_shuffle)];
         *mean_rate = mean_rate.add_sample(MEAN_DECAY, (work, cpu_time));
-        for &sample @ (Work { shape, .. }, _) in report.stages.iter().chain([&(work, cpu_time)]) {
-            let rate = self.find_rate(shape).unwrap_or_default().add_sample(SHAPE_DECAY, sample);
+        let stage_samples = report.stages.iter().map(|&sample| (sample.0.get_rate_key(), sample));
+        for (key, sample) in stage_samples.chain([(query_key, (work, cpu_time))]) {
+            let mut rate = self.find_rate(key).unwrap_or_default().add_sample(SHAPE_DECAY, sample);
+            rate.has_result_files |= report.has_result_files;
             if self.rates[0].len() == GENERATION_LENGTH {
                 self.rates[1] = std::mem::take(&mut self.rates[0]);
             }
-            self.rates[0].insert(shape, rate);
+            self.rates[0].insert(key, rate);
         }
     }
 
-    pub(crate) fn find_nanos_per_byte(&self, shape: u64) -> Option<f64> {
-        self.find_rate(shape).map(Rate::get_nanos_per_byte)
+    /// Returns the rate of a stage, from the nearest size class that has one.
+    pub(crate) fn find_nanos_per_byte(&self, work: Work) -> Option<f64> {
+        self.find_nearest_rate(work, 0).map(Rate::get_nanos_per_byte)
+    }
+
+    /// Returns whether the estimate of a query is more than a guess.
+    pub(crate) fn is_query_known(&self, work: Work) -> bool {
+        self.find_query_rate(work).is_some()
+    }
+
+    /// Returns whether similar queries have succeeded, all with results that fit their manifests.
+    pub(crate) fn expects_small_result(&self, work: Work) -> bool {
+        self.find_query_rate(work).is_some_and(|rate| !rate.has_result_files)
     }
 
     /// Returns the CPU seconds of a whole query.
     pub(crate) fn estimate_query_seconds(&self, work: Work) -> f64 {
         let rate = self
-            .find_rate(work.shape)
+            .find_query_rate(work)
             .unwrap_or(self.mean_query_rates[usize::from(work.has_row_shuffle)]);
         rate.get_nanos_per_byte() * work.input_bytes as f64 / 1e9
     }
@@ -148,8 +179,24 @@ impl CostModel {
         find_median(self.errors.iter()).unwrap_or(1.0)
     }
 
-    fn find_rate(&self, shape: u64) -> Option<Rate> {
-        self.rates.iter().find_map(|generation| generation.get(&shape).copied())
+    fn find_rate(&self, key: RateKey) -> Option<Rate> {
+        self.rates.iter().find_map(|generation| generation.get(&key).copied())
+    }
+
+    fn find_query_rate(&self, work: Work) -> Option<Rate> {
+        self.find_nearest_rate(work, work.get_rate_key().1.saturating_sub(1))
+    }
+
+    /// Searches the size classes from `min_class`, and prefers the larger of two that are equally near.
+    fn find_nearest_rate(&self, work: Work, min_class: u32) -> Option<Rate> {
+        let key @ (shape, class) = work.get_rate_key();
+        self.find_rate(key).or_else(|| {
+            let keys = (shape, min_class)..=(shape, u32::MAX);
+            let rates = self.rates.iter().flat_map(|generation| generation.range(keys.clone()));
+            let nearest =
+                rates.min_by_key(|&(&(_, other), _)| (other.abs_diff(class), other < class));
+            nearest.map(|(_, &rate)| rate)
+        })
     }
 }
 
@@ -169,4 +216,22 @@ pub(crate) fn list_scan_tasks(graph: &QueryGraph) -> impl Iterator<Item = &ScanT
         Tasks::Scan(tasks) => &tasks[..],
         Tasks::Buckets(_) => &[],
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cached_refreshes_do_not_change_the_estimate_of_a_full_scan() {
+        let mut costs = CostModel::new();
+        let [full, cached] =
+            [1 << 30, 3 << 20].map(|input_bytes| Work { input_bytes, ..Work::default() });
+        for (work, millis) in [(full, 100), (cached, 10)] {
+            let query = (work, Duration::from_millis(millis));
+            (0..30).for_each(|_| costs.record_report(&CostReport { query, ..Default::default() }));
+        }
+        let millis = [full, cached].map(|it| (1e3 * costs.estimate_query_seconds(it)).round());
+        assert_eq!(millis, [100.0, 10.0]);
+    }
 }

@@ -57,6 +57,7 @@ pub(crate) struct Driver {
     was_interrupted: bool,
     /// Whether the process was paused during the checkpoint that is being written.
     is_checkpoint_outdated: bool,
+    has_result_files: bool,
     statement_deadline: Option<Instant>,
     /// When to check the limits on losses. `None` before any loss, and while the ledger is asked.
     next_lookup_at: Option<Instant>,
@@ -80,7 +81,7 @@ impl Driver {
         let dispatcher = Dispatcher::new(context, &header, graph);
         let mut driver =
             Self::new(context, header, Epoch::create_first(context.node_id), dispatcher);
-        driver.is_provisional = accept_rule != AcceptRule::Keyed;
+        driver.is_provisional = matches!(accept_rule, AcceptRule::IfSlow | AcceptRule::Unchecked);
         driver.set_statement_deadline(context, planning_time);
         driver.begin_driving(context);
         driver
@@ -131,6 +132,7 @@ impl Driver {
             is_replaceable: false,
             was_interrupted: false,
             is_checkpoint_outdated: false,
+            has_result_files: false,
             statement_deadline: None,
             next_lookup_at: None,
         }
@@ -261,7 +263,7 @@ impl Driver {
     /// Returns `None` after a takeover and for a follower, which may have seen only a part of the work.
     pub(crate) fn create_cost_report(&self) -> Option<CostReport> {
         (self.is_first() && self.header.followed_key.is_none())
-            .then(|| self.dispatcher.create_cost_report())
+            .then(|| self.dispatcher.create_cost_report(self.has_result_files))
     }
 
     /// See [`Dispatcher::send_warm_ups`].
@@ -414,7 +416,10 @@ impl Driver {
         result: Result<SavedResult, AttemptError>,
     ) {
         match result {
-            Ok(result) => self.commit(context, Outcome::Succeeded(result)),
+            Ok(result) => {
+                self.has_result_files = !result.files.is_empty();
+                self.commit(context, Outcome::Succeeded(result))
+            }
             Err(AttemptError::Failed(error)) => self.fail(context, error),
             Err(AttemptError::InputsLost(locations)) if self.phase == Phase::Saving => {
                 self.phase = Phase::Running;

@@ -107,6 +107,8 @@ pub struct Submission {
 pub enum AcceptRule {
     /// Before it starts, because other nodes may submit the same ID.
     Keyed,
+    /// As it starts.
+    Immediate,
     /// Unless it succeeds quickly. It then gets another ID, by [`Action::RenameQuery`].
     IfSlow,
     /// Like [`Self::IfSlow`] after [`Event::SnapshotsChecked`]. Until then it runs, but has no record

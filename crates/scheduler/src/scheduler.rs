@@ -135,6 +135,13 @@ impl Scheduler {
         check_admission(&self.context, self.worker.get_queues(), &request, Some((&**graph).into()))
     }
 
+    /// Returns whether `submission` may have [`AcceptRule::IfSlow`]. The files of a large result
+    /// could fill the store, and leave no room for a later accept record.
+    pub fn expects_small_result(&self, Submission { header, graph, .. }: &Submission) -> bool {
+        find_followed_key(&self.context, header).is_some()
+            || self.context.costs.expects_small_result((&**graph).into())
+    }
+
     /// Returns whether this node is available, and in the pool on which `class` currently runs.
     pub fn drives_class(&self, class: WorkloadClass) -> bool {
         self.is_available() && self.context.peers.is_in_pool(class)
@@ -397,11 +404,14 @@ impl Scheduler {
         if submission.header.followed_key.is_none() {
             queue.demand.record_query(self.context.now, Some(cpu_seconds));
         }
-        // Another node's plan may win the ID of a keyed query, so that runs only after the write.
-        if submission.accept_rule == AcceptRule::Keyed {
-            return self.write_accept_record(submission);
+        match submission.accept_rule {
+            // Another node's plan may win the ID, so the query runs only after the write.
+            AcceptRule::Keyed => return self.write_accept_record(submission),
+            AcceptRule::Immediate => self.write_accept_record(submission.clone()),
+            AcceptRule::IfSlow | AcceptRule::Unchecked => {
+                self.short_path.add_query(self.context.now, submission.clone())
+            }
         }
-        self.short_path.add_query(self.context.now, submission.clone());
         self.start_driver(submission);
     }
 

@@ -82,6 +82,7 @@ impl Query {
             accept_rule: match (random.random_bool(0.25), index % 3) {
                 (true, _) => AcceptRule::Keyed,
                 (false, 1) => AcceptRule::Unchecked,
+                (false, 2) if burst_start.is_none() => AcceptRule::Immediate,
                 (false, _) => AcceptRule::IfSlow,
             },
             will_reattach: random.random_bool(0.6),

@@ -23,6 +23,7 @@ from support.nodes import LOG_NAME, get_metric, wait_until
 
 HOUR_SECONDS, DAY_SECONDS = 3600, 86400
 SHORT_RETENTION = "--result-retention=1m"
+SHARED_SIZE_MASK = 0xF << 35
 ENDLESS_SQL = "SELECT sum(n) FROM generate_series(1, 1000000000000) t(n)"
 
 
@@ -81,13 +82,19 @@ def age_records(paths, seconds: int) -> None:
 
 
 def age_query(nodes: LocalNodes, query_id: str, seconds: int) -> str:
-    """Move a query without files into the past, and return the ID that it then has."""
+    """Move a query without files into the past, and return the ID that it then has.
+
+    A shared manifest, which must have no other query, becomes a plain one.
+    """
     minutes, manifest = seconds // 60, find_manifest(nodes, query_id)
-    aged_id = f"{int(query_id, 16) - (minutes << 70):032x}"
+    record = manifest.read_bytes()
+    if int(query_id, 16) & SHARED_SIZE_MASK:
+        record = record.partition(b"\n")[2]
+    aged_id = f"{(int(query_id, 16) & ~SHARED_SIZE_MASK) - (minutes << 70):032x}"
     expiry, retention = manifest.parent.name.split("-")
     path = manifest.parents[1] / f"{int(expiry) - minutes:09}-{retention}/{aged_id}.manifest"
     path.parent.mkdir(exist_ok=True)
-    path.write_bytes(manifest.read_bytes().replace(query_id.encode(), aged_id.encode()))
+    path.write_bytes(record.replace(query_id.encode(), aged_id.encode()))
     manifest.unlink()
     age_records([path], seconds)
     return aged_id
@@ -284,9 +291,9 @@ def test_query_is_dated_by_the_store_after_a_suspend(binary_directory, store, fi
         node = start_proxied_node(nodes, store, shift_times)
         offsets[0] = timedelta()
         query_id = save_result(node, **fields)
-        manifest = find_manifest(nodes, query_id)
-        header = json.loads(manifest.read_bytes().split(b"\n")[0])["record"]["header"]
-        assert header["accepted_at"] / 10**6 == pytest.approx(time.time(), abs=HOUR_SECONDS)
+        record = find_manifest(nodes, query_id).read_bytes()
+        (accepted_at,) = re.findall(rb'"accepted_at":(\d+)', record)
+        assert int(accepted_at) / 10**6 == pytest.approx(time.time(), abs=HOUR_SECONDS)
         if fields:
             assert submit_query(node, "SELECT 1", **fields) == query_id
 

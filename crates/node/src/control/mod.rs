@@ -23,8 +23,8 @@ use shoal_executor::Executor;
 use shoal_ledger::{Ledger, Manifest, Outcome, QueryHeader, RunningQuery};
 use shoal_monitor::History;
 use shoal_scheduler::{
-    Action, AdmissionRequest, Event, FinishedAttempt, Peer, Progress, Scheduler, SchedulerOptions,
-    Submission,
+    AcceptRule, Action, AdmissionRequest, Event, FinishedAttempt, Peer, Progress, Scheduler,
+    SchedulerOptions, Submission,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -321,9 +321,14 @@ impl ControlLoop {
         Ok(Reservation { class: request.class, control: self.get_handle() })
     }
 
-    fn submit_query(&mut self, submission: Submission, sender: AcceptSender) {
+    fn submit_query(&mut self, mut submission: Submission, sender: AcceptSender) {
         if let Err(error) = self.scheduler.check_planned_query(Instant::now(), &submission) {
             return drop(sender.send(Err(error)));
+        }
+        if submission.accept_rule == AcceptRule::IfSlow
+            && !self.scheduler.expects_small_result(&submission)
+        {
+            submission.accept_rule = AcceptRule::Immediate;
         }
         self.waiters.add_accept_waiter(submission.header.query_id, sender);
         self.handle_event(Event::Submitted(submission));

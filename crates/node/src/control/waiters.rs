@@ -99,9 +99,12 @@ impl Waiters {
         if let Some(senders) = self.accepts.remove(&from) {
             self.accepts.insert(to, senders);
         }
+        if let Some(senders) = self.outcomes.remove(&from) {
+            self.outcomes.insert(to, senders);
+        }
     }
 
-    pub(crate) fn remove_accept_waiters(&mut self, query_id: QueryId) -> Vec<AcceptSender> {
+    fn remove_accept_waiters(&mut self, query_id: QueryId) -> Vec<AcceptSender> {
         self.accepts.remove(&query_id).unwrap_or_default()
     }
 
@@ -112,6 +115,7 @@ impl Waiters {
                 let commit = UnconfirmedCommit { manifests, index, error };
                 let _ = sender.send(Ok(Acceptance::Unconfirmed(commit)));
             }
+            self.notify(manifest.header.query_id, Err(error.clone()));
         }
     }
 

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
 use shoal_cluster::Cluster;
-use shoal_core::{NodeId, QueryGraph, Result, Tasks};
+use shoal_core::{NodeId, QueryGraph, Tasks};
 use shoal_ledger::{Manifest, Outcome, QueryHeader};
 use shoal_scheduler::{Event, Progress};
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -248,10 +248,9 @@ impl Role {
         self,
         header: &QueryHeader,
         graph: &QueryGraph,
-        progress: &Result<Progress>,
+        progress: &Progress,
     ) {
-        let (Self::Leader(Leadership { execution, _admission }), Ok(progress)) = (self, progress)
-        else {
+        let Self::Leader(Leadership { execution, _admission }) = self else {
             return;
         };
         // Another plan, on other snapshots, may have won the ID of a keyed query.

@@ -105,9 +105,14 @@ impl NodeService {
             }
         }
         self.monitor.get_history().record_planning(submission.header.query_id, *times);
-        let progress = self.control.submit_query(submission.clone(), reservation).await;
-        std::mem::take(role).record_submission(&submission.header, &submission.graph, &progress);
-        progress
+        let (role, acceptance) = (
+            std::mem::take(role),
+            self.control.submit_query(submission.clone(), reservation).await?,
+        );
+        if let Acceptance::Durable(progress) = &acceptance {
+            role.record_submission(&submission.header, &submission.graph, progress);
+        }
+        Ok(acceptance)
     }
 }
 

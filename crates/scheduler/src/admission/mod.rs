@@ -54,7 +54,7 @@ pub(crate) fn check_admission(
         if let Some((work, seconds)) = work.zip(seconds) {
             result = queue.check_heavy_panel(context, work, seconds);
         }
-        let is_starved = work.is_some_and(|work| queue.is_starved(context, work.shape, seconds));
+        let is_starved = work.is_some_and(|work| queue.is_starved(context, work, seconds));
         let seconds = if is_starved { Some(0.0) } else { seconds };
         result = result
             .and_then(|()| queue.check_room(context, derive_user_key(&request.user), seconds));

@@ -226,16 +226,16 @@ impl QueryQueue {
     pub(super) fn is_starved(
         &self,
         context: &Context,
-        shape: u64,
+        work: Work,
         own_seconds: Option<f64>,
     ) -> bool {
         self.class == WorkloadClass::Dashboard
             && self.is_overloaded(context.now)
             && own_seconds < Some(self.max_latency_seconds / 2.0)
-            && context.costs.find_nanos_per_byte(shape).is_some()
+            && context.costs.is_query_known(work)
             && self
                 .admitted_shapes
-                .get(&shape)
+                .get(&work.shape)
                 .is_none_or(|&time| context.now >= time + ARRIVAL_TIME_CONSTANT)
     }
 
@@ -258,7 +258,7 @@ impl QueryQueue {
         let entries =
             self.entries.values().filter(|entry| context.now < entry.heard_at + MAX_DRIVER_SILENCE);
         // The estimate for a shape that has never finished is a guess, unlike the time that it has run.
-        let is_known = context.costs.find_nanos_per_byte(work.shape).is_some();
+        let is_known = context.costs.is_query_known(work);
         let own_seconds = (entries.clone())
             .filter(|entry| entry.label.work.shape == work.shape)
             .map(|entry| {

@@ -19,7 +19,7 @@ impl TestNode {
         let mut context = create_context(1, 1);
         let query = (Work { input_bytes: 1, ..Work::default() }, Duration::from_millis(1));
         (0..100)
-            .for_each(|_| context.costs.record_report(&CostReport { query, stages: Vec::new() }));
+            .for_each(|_| context.costs.record_report(&CostReport { query, ..Default::default() }));
         let classes = [WorkloadClass::Dashboard, WorkloadClass::Analyst];
         Self {
             queues: classes.map(|class| QueryQueue::new(&context, class)),
@@ -188,7 +188,7 @@ fn analysts_whose_queries_seem_free_leave_room_for_others() {
 fn heavy_shape_gets_a_turn_in_a_queue_that_light_ones_keep_full() {
     let mut node = TestNode::new();
     let work = Work { shape: 1, input_bytes: 400, ..Work::default() };
-    let report = CostReport { query: (work, Duration::from_millis(400)), stages: Vec::new() };
+    let report = CostReport { query: (work, Duration::from_millis(400)), ..Default::default() };
     (0..100).for_each(|_| node.context.costs.record_report(&report));
     node.fill_dashboard_queue(20);
     let TestNode { context, queues, .. } = &mut node;

@@ -140,7 +140,7 @@ impl Dispatcher {
         label
     }
 
-    pub(crate) fn create_cost_report(&self) -> CostReport {
+    pub(crate) fn create_cost_report(&self, has_result_files: bool) -> CostReport {
         let stages = self.policy.list_stage_totals();
         let outputs = self.table.get_stages().iter().flat_map(|stage| stage.get_outputs().values());
         let overheads = outputs.map(|output| {
@@ -148,7 +148,7 @@ impl Dispatcher {
             OUTPUT_OVERHEAD + Duration::from_nanos(TRANSFER_NANOS_PER_BYTE * size_bytes)
         });
         let cpu_time = stages.iter().map(|&(_, time)| time).chain(overheads).sum::<Duration>();
-        CostReport { query: (self.label.work, QUERY_OVERHEAD + cpu_time), stages }
+        CostReport { query: (self.label.work, QUERY_OVERHEAD + cpu_time), stages, has_result_files }
     }
 
     pub(crate) fn get_failure(&self) -> Option<&Error> {

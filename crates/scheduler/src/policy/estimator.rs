@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shoal_core::{Stage, Tasks};
 
-use crate::costs::{CostModel, Work};
+use crate::costs::{CostModel, Work, measure_task};
 use crate::window::{SlidingWindow, find_median, find_percentile};
 
 /// Assumed for a new shape: a filter and a partial aggregate over decoded bytes.
@@ -42,7 +42,13 @@ struct Sample {
 impl Estimator {
     pub(super) fn new(stage: &Stage, costs: &CostModel) -> Self {
         let is_scan = matches!(stage.tasks, Tasks::Scan(_));
-        let measured_rate = costs.find_nanos_per_byte(stage.shape);
+        // The size of buckets is not known yet, and their rate matters most when they are large.
+        let input_bytes = match &stage.tasks {
+            Tasks::Scan(tasks) => tasks.iter().map(measure_task).sum(),
+            Tasks::Buckets(_) => u64::MAX,
+        };
+        let work = Work { shape: stage.shape, input_bytes, ..Work::default() };
+        let measured_rate = costs.find_nanos_per_byte(work);
         let default_rate = if is_scan { SCAN_NANOS_PER_BYTE } else { BUCKET_NANOS_PER_BYTE };
         Self {
             is_scan,
@@ -51,7 +57,7 @@ impl Estimator {
             nanos_per_byte: measured_rate.unwrap_or(default_rate),
             delay: Duration::ZERO,
             deviation: Duration::ZERO,
-            finished_work: Work { shape: stage.shape, ..Work::default() },
+            finished_work: Work { input_bytes: 0, ..work },
             compute_time: Duration::ZERO,
         }
     }
