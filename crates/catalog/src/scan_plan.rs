@@ -15,6 +15,8 @@ pub(crate) struct ScanPlan {
     /// The number of rows that a limit still needs.
     missing_row_count: Option<u64>,
     pub splits: Vec<Split>,
+    /// The number of data files in the table, if it is known.
+    pub table_file_count: Option<u64>,
     statistics: StatisticsBuilder,
 }
 
@@ -24,7 +26,14 @@ impl ScanPlan {
         let missing_row_count =
             limit.filter(|_| filters.conjuncts.is_empty()).map(|limit| limit as u64);
         let statistics = StatisticsBuilder::new(spec.schema.clone());
-        Self { spec, filters, missing_row_count, splits: Vec::new(), statistics }
+        Self {
+            spec,
+            filters,
+            missing_row_count,
+            splits: Vec::new(),
+            table_file_count: None,
+            statistics,
+        }
     }
 
     pub(crate) fn has_limit(&self) -> bool {
@@ -79,5 +88,6 @@ impl ScanPlan {
             self.splits,
             self.statistics.build(),
         )
+        .with_table_file_count(self.table_file_count)
     }
 }

@@ -25,7 +25,9 @@ pub use heap::{HeapOwner, HeapTag};
 pub use ids::{AttemptId, Fingerprint, NodeId, QueryId};
 pub use limits::{LimitPolicy, QueryLimits};
 pub use phase::{AttemptPhase, PhaseGuard};
-pub use profile::{AttemptKind, AttemptOutcome, AttemptProfile, QueryProfile, StageProfile};
+pub use profile::{
+    AttemptKind, AttemptOutcome, AttemptProfile, QueryProfile, ReadCounts, StageProfile,
+};
 pub use query::{
     Priority, QueryState, QueryStatus, Snapshots, TableVersion, UserKey, WorkloadClass,
     derive_user_key,

@@ -21,6 +21,8 @@ pub struct QueryLimits {
     pub spill_bytes: Option<u64>,
     /// The size of the result files that each node writes.
     pub result_bytes: Option<u64>,
+    /// The estimated size of the scanned columns in the files that pruning leaves.
+    pub scan_bytes: Option<u64>,
 }
 
 impl QueryLimits {
@@ -31,6 +33,7 @@ impl QueryLimits {
             memory_bytes: self.memory_bytes.or(defaults.memory_bytes),
             spill_bytes: self.spill_bytes.or(defaults.spill_bytes),
             result_bytes: self.result_bytes.or(defaults.result_bytes),
+            scan_bytes: self.scan_bytes.or(defaults.scan_bytes),
         }
     }
 }

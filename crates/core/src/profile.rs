@@ -58,10 +58,39 @@ pub struct AttemptProfile {
     pub compute_micros: u64,
     /// The bytes that it wrote to disk.
     pub spilled_bytes: u64,
+    /// What the scans of its tasks read.
+    pub reads: ReadCounts,
     /// The number of keys whose rows the stage divides among buckets.
     pub hot_key_count: u32,
     /// The number of its rows that have such a key.
     pub hot_row_count: u64,
+}
+
+/// What some scans read. A cached partial result saves the reading of its files.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadCounts {
+    /// The row groups of the scans' splits.
+    pub row_group_count: u64,
+    /// Those that no statistic, index or bound excluded.
+    pub read_row_group_count: u64,
+    /// The size of the decoded values that came from the memory cache.
+    pub memory_bytes: u64,
+    /// The size of the decoded columns that came from the disk cache.
+    pub disk_bytes: u64,
+    /// The size of the compressed chunks that were decoded.
+    pub store_bytes: u64,
+}
+
+impl std::iter::Sum for ReadCounts {
+    fn sum<I: Iterator<Item = Self>>(counts: I) -> Self {
+        counts.fold(Self::default(), |total, other| Self {
+            row_group_count: total.row_group_count + other.row_group_count,
+            read_row_group_count: total.read_row_group_count + other.read_row_group_count,
+            memory_bytes: total.memory_bytes + other.memory_bytes,
+            disk_bytes: total.disk_bytes + other.disk_bytes,
+            store_bytes: total.store_bytes + other.store_bytes,
+        })
+    }
 }
 
 /// How a worker got a lease.

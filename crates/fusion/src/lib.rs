@@ -44,7 +44,7 @@ use crate::groups::GroupingSets;
 use crate::join::IndexReader;
 pub use crate::join::{BatchJoin, JoinTable, is_indexed_build};
 use crate::output_rows::OutputRows;
-use crate::program::{Program, Root};
+use crate::program::{Operand, Program, Root};
 use crate::rows::Rows;
 use crate::top_rows::TopRows;
 
@@ -92,6 +92,13 @@ impl FusedPipeline {
         Ok(Self { program, tables, _table_reservation: reservation })
     }
 
+    /// Returns `scan` with a bound that [`Self::run`] tightens, if the plan is a top-N by its column.
+    pub fn add_sort_bound(&self, scan: &TableScanExec) -> Option<TableScanExec> {
+        let Root::Ranking(ranking) = &self.program.root else { return None };
+        let Operand::Scan(key) = &ranking.first_key else { return None };
+        Some(scan.with_sort_key(key.find_column_index()?, ranking.ordering.first().options))
+    }
+
     /// Returns the output of the plan for `segments`, which are those of `scan`.
     pub async fn run(
         &self,
@@ -113,7 +120,13 @@ impl FusedPipeline {
                 .await
             }
             Root::Ranking(ranking) => {
-                self.fill_sink(TopRows::new(ranking, schema), reader, segments, reservation).await
+                self.fill_sink(
+                    TopRows::new(ranking, schema, scan.get_sort_bound()),
+                    reader,
+                    segments,
+                    reservation,
+                )
+                .await
             }
             Root::Rows(columns) => {
                 self.fill_sink(OutputRows::new(columns, schema), reader, segments, reservation)

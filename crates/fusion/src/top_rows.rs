@@ -8,6 +8,7 @@ use arrow::compute::{SortOptions, concat_batches};
 use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::physical_plan::sorts::sort::sort_batch;
+use shoal_scan::SortBound;
 use shoal_vector::loops::{map_values, update_pairs};
 use shoal_vector::{Code, Codes, Values, Vector, with_codes};
 
@@ -17,10 +18,12 @@ use crate::{Sink, create_fallback_error};
 
 /// Candidates are sorted and cut to the limit when they exceed it by this many.
 const MAX_EXCESS_ROW_COUNT: usize = 8192;
+const SIGN_BIT: u64 = 1 << 63;
 
 pub(crate) struct TopRows<'a> {
     ranking: &'a Ranking,
     schema: &'a SchemaRef,
+    scan_bound: Option<&'a SortBound>,
     /// The lowest ranks so far, at most as many as the limit.
     best_ranks: Vec<u64>,
     /// No row of a higher rank is in the result. Rows of this rank may be, by their other keys.
@@ -31,11 +34,16 @@ pub(crate) struct TopRows<'a> {
 }
 
 impl<'a> TopRows<'a> {
-    pub(crate) fn new(ranking: &'a Ranking, schema: &'a SchemaRef) -> Self {
+    pub(crate) fn new(
+        ranking: &'a Ranking,
+        schema: &'a SchemaRef,
+        scan_bound: Option<&'a SortBound>,
+    ) -> Self {
         let (best_ranks, candidates) = Default::default();
         Self {
             ranking,
             schema,
+            scan_bound,
             best_ranks,
             threshold: u64::MAX,
             candidates,
@@ -73,6 +81,12 @@ impl Sink for TopRows<'_> {
         if self.best_ranks.len() >= self.ranking.limit {
             self.threshold = *self.best_ranks.select_nth_unstable(self.ranking.limit - 1).1;
             self.best_ranks.truncate(self.ranking.limit);
+            // The highest rank may be that of NULL.
+            if let Some(bound) = self.scan_bound.filter(|_| self.threshold < u64::MAX) {
+                let direction =
+                    if self.ranking.ordering.first().options.descending { u64::MAX } else { 0 };
+                bound.set_last_key((self.threshold ^ SIGN_BIT ^ direction) as i64);
+            }
             rows.retain_codes(&codes, 0..=self.threshold);
         }
 
@@ -125,7 +139,6 @@ fn compute_ranks(
     keys: &Vector,
     SortOptions { descending, nulls_first }: SortOptions,
 ) -> Result<Vec<u64>> {
-    const SIGN_BIT: u64 = 1 << 63;
     let Some(keys) = keys.as_coded() else {
         return Err(create_fallback_error("a sort key has no coded form"));
     };

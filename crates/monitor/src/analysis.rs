@@ -71,6 +71,7 @@ pub(crate) struct StageReport {
     pub(crate) hot_key_count: u32,
     pub(crate) hot_row_count: u64,
     pub(crate) spilled_bytes: u64,
+    pub(crate) reads: shoal_core::ReadCounts,
 }
 
 /// The tasks of a batch run in one pipeline, so each counts with the mean of its batch.
@@ -156,6 +157,7 @@ fn summarize_stage(plan: String, task_count: u32, attempts: &[AttemptProfile]) -
         hot_key_count: winners.iter().map(|attempt| attempt.hot_key_count).max().unwrap_or(0),
         hot_row_count: winners.iter().map(|attempt| attempt.hot_row_count).sum(),
         spilled_bytes: winners.iter().map(|attempt| attempt.spilled_bytes).sum(),
+        reads: winners.iter().map(|attempt| attempt.reads).sum(),
     }
 }
 

@@ -85,6 +85,17 @@ impl Display for StageReport {
             "  Stolen tasks: {}; copies: {}, of which {} won; failed attempts: {}",
             self.stolen_task_count, self.copy_count, self.won_copy_count, self.failed_attempt_count
         )?;
+        if self.reads.row_group_count > 0 {
+            writeln!(
+                formatter,
+                "  Read: {} of {}; {} from memory, {} from disk, {} from the store",
+                self.reads.read_row_group_count,
+                format_count(self.reads.row_group_count, "row group"),
+                format_bytes(self.reads.memory_bytes),
+                format_bytes(self.reads.disk_bytes),
+                format_bytes(self.reads.store_bytes),
+            )?;
+        }
         if self.hot_key_count > 0 {
             let rows = format_count(self.hot_row_count, "row");
             writeln!(formatter, "  Hot keys: {}, with {rows}", self.hot_key_count)?;

@@ -804,6 +804,7 @@ fn critical_path_passes_through_the_copy_that_won() {
             output_row_count: 10,
             compute_micros: 4000,
             spilled_bytes: 4096 * u64::from(stage == 2),
+            reads: Default::default(),
             hot_key_count: 2 * u32::from(stage == 0),
             hot_row_count: 3,
         });

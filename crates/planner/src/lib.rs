@@ -19,6 +19,7 @@ mod normalize;
 mod operators;
 mod ordering;
 mod reuse;
+mod scan_size;
 mod shape;
 mod skew;
 mod split;
@@ -44,6 +45,7 @@ pub use operators::{
 };
 pub use ordering::{has_order, hide_untrusted_claims};
 pub use reuse::{CacheableScan, IndexedResults, ReusedResults};
+pub use scan_size::check_scan_size;
 pub use skew::{HotKeyCounters, Percentile, SelectPercentiles};
 pub use split::{PercentileReaders, get_builtin, list_columns};
 pub use stages::StagedPlan;

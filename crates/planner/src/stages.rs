@@ -138,7 +138,10 @@ impl fmt::Display for PlannedTasks {
         match self {
             Self::Scan(scans) => {
                 let counts = scans.iter().flat_map(list_scans).map(|scan| scan.get_splits().len());
-                write!(formatter, "splits={}", counts.sum::<usize>())
+                write!(formatter, "splits={}", counts.sum::<usize>())?;
+                let mut sizes =
+                    scans.iter().flat_map(list_scans).filter_map(|it| it.describe_files());
+                sizes.try_for_each(|size| write!(formatter, ", {size}"))
             }
             Self::Buckets(1) => formatter.write_str("single task"),
             Self::Buckets(count) => write!(formatter, "buckets={count}"),

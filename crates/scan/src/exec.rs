@@ -4,7 +4,9 @@ use std::fmt;
 use std::sync::Arc;
 
 use arrow::array::Array;
+use arrow::compute::SortOptions;
 use arrow::datatypes::DataType;
+use bytesize::ByteSize;
 use datafusion::common::stats::Precision;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DataFusionError, Statistics};
@@ -24,7 +26,7 @@ use shoal_core::TestSwitch;
 use crate::loader::{Loader, SharedScan};
 use crate::stream::{create_batch_stream, create_segment_stream};
 use crate::value_lookup::ValueCondition;
-use crate::{ScanContext, ScanSpec, Segment, Split};
+use crate::{ReadCounter, ScanContext, ScanSpec, Segment, SortBound, Split};
 
 /// The assumed decoded size of a string or binary value.
 const VARIABLE_WIDTH_BYTES: u64 = 24;
@@ -41,6 +43,8 @@ pub struct TableScanExec {
     /// `None` once the splits were replaced.
     statistics: Option<Arc<Statistics>>,
     row_width_bytes: u64,
+    /// The number of data files in the table. Only the node that planned the scan knows it.
+    table_file_count: Option<u64>,
     fragment_key: Option<u128>,
     /// See [`Self::into_indexed`].
     pub(crate) is_indexed: bool,
@@ -71,6 +75,7 @@ impl TableScanExec {
             loader: Loader::new(Arc::new(SharedScan::new(spec, predicate)), splits),
             properties: Arc::new(properties),
             statistics: Some(Arc::new(statistics)),
+            table_file_count: None,
             fragment_key: None,
             is_indexed: false,
         }
@@ -96,16 +101,66 @@ impl TableScanExec {
         split.row_count.saturating_mul(self.row_width_bytes)
     }
 
+    /// Returns [`Self::estimate_cost_bytes`] of all splits.
+    pub fn estimate_total_bytes(&self) -> u64 {
+        self.get_splits().iter().map(|it| self.estimate_cost_bytes(it)).fold(0, u64::saturating_add)
+    }
+
+    /// Records the number of data files in the table, for [`Self::describe_files`].
+    pub fn with_table_file_count(self, table_file_count: Option<u64>) -> Self {
+        Self { table_file_count, ..self }
+    }
+
+    /// Returns how much of its table the scan reads, for `EXPLAIN`.
+    pub fn describe_files(&self) -> Option<String> {
+        let table_file_count = self.table_file_count?;
+        let file_count = self.get_splits().iter().filter(|split| split.range.start == 0).count();
+        let size = ByteSize(self.estimate_total_bytes());
+        Some(format!("files={file_count} of {table_file_count}, scan_size={size}"))
+    }
+
+    /// Makes this scan, and those that are derived from it, add what they read to `counter`.
+    pub fn with_read_counter(mut self, counter: ReadCounter) -> Self {
+        self.loader.read_counter = Some(counter);
+        self
+    }
+
+    /// Returns this scan for a top-N whose first key is the column at `column_index`. It yields rows in
+    /// any order, and may skip those that [`Self::get_sort_bound`] excludes. It must be read only once.
+    pub fn with_sort_key(&self, column_index: usize, options: SortOptions) -> Self {
+        let mut scan = self.clone();
+        scan.loader.sort_bound =
+            SortBound::new(self.get_spec(), column_index, options).map(Arc::new);
+        scan.loader.sort_row_groups();
+        scan
+    }
+
+    /// Returns the bound of a result of [`Self::with_sort_key`], if the key's type allows one.
+    pub fn get_sort_bound(&self) -> Option<&SortBound> {
+        self.loader.sort_bound.as_deref()
+    }
+
+    /// Returns a scan of the same splits by another `spec`, whose columns have the same indices.
+    pub(crate) fn with_spec(&self, spec: ScanSpec) -> Self {
+        let (predicate, splits) = (self.get_predicate().cloned(), self.get_splits().to_vec());
+        let statistics = Statistics::new_unknown(&spec.schema);
+        Self {
+            is_indexed: self.is_indexed,
+            ..Self::new(Arc::new(spec), predicate, splits, statistics)
+        }
+    }
+
     /// Returns the same scan over `splits`.
     ///
     /// The two share the compiled predicate and the resolved file schemas, so this is much cheaper
     /// than [`Self::new`] for each task batch.
     pub fn with_splits(&self, splits: Vec<Split>) -> Self {
         Self {
-            loader: Loader::new(self.loader.scan.clone(), splits),
+            loader: self.loader.restart(self.loader.scan.clone(), splits),
             properties: self.properties.clone(),
             statistics: self.statistics.clone().filter(|_| TestSwitch::CheckClaims.is_enabled()),
             row_width_bytes: self.row_width_bytes,
+            table_file_count: self.table_file_count,
             fragment_key: self.fragment_key,
             is_indexed: self.is_indexed,
         }
@@ -136,7 +191,10 @@ impl TableScanExec {
 
     /// Returns a scan of the same columns and splits.
     pub(crate) fn with_shared_scan(&self, scan: SharedScan) -> Self {
-        Self { loader: Loader::new(Arc::new(scan), self.get_splits().to_vec()), ..self.clone() }
+        Self {
+            loader: self.loader.restart(Arc::new(scan), self.get_splits().to_vec()),
+            ..self.clone()
+        }
     }
 
     /// Returns this scan with its footers and column chunks in memory, up to a fixed limit.
@@ -183,6 +241,9 @@ impl DisplayAs for TableScanExec {
         let (columns, split_count) = (names.join(", "), self.get_splits().len());
         write!(formatter, "TableScanExec: table={table_name}, ")?;
         write!(formatter, "columns=[{columns}], splits={split_count}")?;
+        if let Some(files) = self.describe_files().filter(|_| split_count > 0) {
+            write!(formatter, ", {files}")?;
+        }
         formatter.write_str(if self.is_indexed { ", by join index" } else { "" })?;
         match self.get_predicate() {
             Some(predicate) => write!(formatter, ", predicate={predicate}"),

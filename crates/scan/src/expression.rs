@@ -179,6 +179,11 @@ impl SegmentExpression {
         })
     }
 
+    /// Returns the index of the scan's column, if that is the whole expression.
+    pub fn find_column_index(&self) -> Option<usize> {
+        self.expression.expression.is::<Column>().then(|| self.expression.input_indices[0])
+    }
+
     /// Evaluates the expression on all rows of `segment`, selected or not.
     pub fn evaluate(&self, context: &ScanContext, segment: &Segment) -> Result<Vector> {
         let compute =

@@ -50,6 +50,10 @@ impl GatheredRows {
         self.rows.len()
     }
 
+    pub(crate) fn get_size_bytes(&self) -> u64 {
+        self.size_bytes as u64
+    }
+
     pub(crate) fn has_room(&self) -> bool {
         self.rows.len() < MAX_SEGMENT_ROW_COUNT && self.size_bytes < MAX_GATHERED_BYTES
     }
@@ -78,7 +82,7 @@ impl GatheredRows {
         let row_group_position =
             row_group.footer.row_group_positions[row_group.key.row_group_index];
         let matches = &mut row_group.matches.as_mut().expect("the row group has matches").rows;
-        let (earlier_count, earlier_bytes) = (self.rows.len(), self.size_bytes);
+        let earlier_count = self.rows.len();
         let mut remaining = &matches[..];
         while let Some(&first_row) = remaining.first()
             && self.has_room()
@@ -102,7 +106,6 @@ impl GatheredRows {
         matches.drain(..taken_count);
         let counters = &context.counters;
         counters.deleted_rows.increment((earlier_count + taken_count - self.rows.len()) as u64);
-        counters.bytes.increment((self.size_bytes - earlier_bytes) as u64);
         counters.column_hits.increment(columns.len() as u64);
         self.sources.push(Source { split_index: row_group.split_index, columns, segment_count });
         matches.is_empty()

@@ -12,7 +12,7 @@ use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicate
 use futures::TryFutureExt;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use shoal_core::{Error, Result};
+use shoal_core::{Error, ReadCounts, Result};
 
 use crate::cache::{CachedVectors, RowGroupKey};
 use crate::chunks::{MAX_CONCURRENT_REQUESTS, load_chunks};
@@ -28,7 +28,7 @@ use crate::ranges::{ColumnRange, list_column_ranges};
 use crate::row_group::{LoadedRowGroup, SelectedRowGroup};
 use crate::skipping::{ProbeHistory, apply_indexes, probe_row_groups, should_probe};
 use crate::value_lookup::{ValueCondition, look_up_values};
-use crate::{ScanContext, ScanSpec, SegmentFilter, Split};
+use crate::{ReadCounter, ScanContext, ScanSpec, SegmentFilter, SortBound, Split};
 
 /// A longer `IN` list prunes no row groups.
 const MAX_PRUNING_LIST_LENGTH: usize = 64;
@@ -170,11 +170,14 @@ impl SharedScan {
     }
 }
 
-/// The progress of a scan through its splits. Row groups leave it in the order of the splits.
+/// The progress of a scan through its splits. Row groups leave it in the order of the splits, unless
+/// it has a sort bound.
 #[derive(Clone)]
 pub(crate) struct Loader {
     pub(crate) scan: Arc<SharedScan>,
     pub(crate) splits: Arc<[Split]>,
+    pub(crate) read_counter: Option<ReadCounter>,
+    pub(crate) sort_bound: Option<Arc<SortBound>>,
     opened_split_count: usize,
     /// How many splits to open at once. It is lower if their footers are large.
     round_split_count: usize,
@@ -191,11 +194,43 @@ impl Loader {
         Self {
             scan,
             splits,
+            read_counter: None,
+            sort_bound: None,
             opened_split_count: 0,
             round_split_count: MAX_CONCURRENT_REQUESTS,
             selected,
             loaded,
             loaded_bytes: 0,
+        }
+    }
+
+    /// Returns a loader that has loaded nothing, with the same counter.
+    pub(crate) fn restart(&self, scan: Arc<SharedScan>, splits: Vec<Split>) -> Self {
+        Self { read_counter: self.read_counter.clone(), ..Self::new(scan, splits) }
+    }
+
+    pub(crate) fn update_read_counts(&self, update: impl FnOnce(&mut ReadCounts)) {
+        if let Some(counter) = &self.read_counter {
+            counter.update_counts(update);
+        }
+    }
+
+    /// Puts the row groups first that the sort bound is least likely to exclude.
+    pub(crate) fn sort_row_groups(&mut self) {
+        let Some(bound) = &self.sort_bound else { return };
+        self.selected.make_contiguous().sort_by_cached_key(|it| bound.rank_row_group(it));
+        self.loaded.make_contiguous().sort_by_cached_key(|it| bound.rank_row_group(&it.row_group));
+    }
+
+    /// Drops the row groups that the sort bound excludes.
+    pub(crate) fn apply_sort_bound(&mut self) {
+        let Some(bound) = self.sort_bound.clone() else { return };
+        // Both queues are sorted.
+        while self.selected.pop_back_if(|it| bound.excludes_row_group(it)).is_some() {}
+        while let Some(loaded) =
+            self.loaded.pop_back_if(|it| bound.excludes_row_group(&it.row_group))
+        {
+            self.loaded_bytes -= loaded.row_group.get_loaded_bytes();
         }
     }
 
@@ -222,6 +257,8 @@ impl Loader {
     pub(crate) async fn load_row_groups(&mut self, context: &Arc<ScanContext>) -> Result<()> {
         if self.selected.is_empty() {
             self.selected = self.select_row_groups(context, 1).await?.into();
+            self.sort_row_groups();
+            self.apply_sort_bound();
         }
         // A probe decodes, so it is not part of the read-ahead, which has no compute thread.
         if self.selected.front().is_some_and(|row_group| should_probe(&self.scan, row_group)) {
@@ -334,6 +371,7 @@ impl Loader {
                     missing_indexes: Vec::new(),
                     is_probed: false,
                     disk_bytes: 0,
+                    restored_bytes: 0,
                     max_chunk_bytes: u64::MAX,
                     reservation: file.file_reservation.clone(),
                     footer: file.footer.clone(),
@@ -357,6 +395,7 @@ impl Loader {
         {
             prune_row_groups(predicate, &mut row_groups);
         }
+        self.update_read_counts(|counts| counts.row_group_count += owned_count as u64);
         context.counters.pruned_row_groups.increment((owned_count - row_groups.len()) as u64);
         add_row_filters(context, &self.scan, &self.splits, &mut row_groups).await?;
         for row_group in &mut row_groups {

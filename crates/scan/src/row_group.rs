@@ -46,6 +46,8 @@ pub(crate) struct SelectedRowGroup {
     pub(crate) is_probed: bool,
     /// The size of the missing columns that the disk cache has.
     pub(crate) disk_bytes: u64,
+    /// The size of the columns that were read from it.
+    pub(crate) restored_bytes: u64,
     /// A larger chunk is not loaded, but streamed while it is decoded.
     pub(crate) max_chunk_bytes: u64,
     /// Covers [`Self::get_uncached_bytes`] once the row group is being loaded, and until then a
@@ -192,12 +194,7 @@ impl SelectedRowGroup {
         page_sizes.chain(row_sizes).fold(self.get_uncached_bytes(), u64::saturating_add)
     }
 
-    /// Returns the size of the vectors and chunks that the row group's columns come from.
-    pub(crate) fn get_input_bytes(&self) -> u64 {
-        measure_chunks(self.list_required_chunks()).saturating_add(self.measure_vectors())
-    }
-
-    fn measure_vectors(&self) -> u64 {
+    pub(crate) fn measure_vectors(&self) -> u64 {
         self.cached_columns.iter().flatten().map(|column| column.memory_bytes as u64).sum()
     }
 }

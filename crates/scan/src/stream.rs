@@ -8,14 +8,18 @@ use std::task::Poll;
 use arrow::array::RecordBatch;
 use arrow::error::ArrowError;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use shoal_core::{Error, Result};
+use shoal_core::{Error, ReadCounts, Result};
 
 use crate::cache::ColumnKey;
 use crate::decoder::RowGroupDecoder;
 use crate::gather::GatheredRows;
 use crate::loader::Loader;
+use crate::row_group::measure_chunks;
 use crate::value_lookup::build_index;
 use crate::{ScanContext, ScanSpec, Segment, Split};
+
+/// The first gathered segment of a top-N has row groups added until it has this many rows.
+const MIN_RANKED_ROW_COUNT: usize = 512;
 
 /// Returns the segments of the splits in `loader`. The stream ends after its first error.
 ///
@@ -24,7 +28,13 @@ pub(crate) fn create_segment_stream(
     context: Arc<ScanContext>,
     loader: Loader,
 ) -> impl Stream<Item = Result<Segment>> {
-    let scanner = Box::new(Scanner { context, loader, decoder: None, missing_indexes: Vec::new() });
+    let scanner = Box::new(Scanner {
+        context,
+        loader,
+        decoder: None,
+        missing_indexes: Vec::new(),
+        read_row_count: 0,
+    });
     stream::try_unfold(scanner, |mut scanner| async {
         Ok(scanner.read_segment().await?.map(|segment| (segment, scanner)))
     })
@@ -60,6 +70,8 @@ struct Scanner {
     decoder: Option<RowGroupDecoder>,
     /// Those of the row groups that were read.
     missing_indexes: Vec<ColumnKey>,
+    /// The number of rows in the segments so far.
+    read_row_count: usize,
 }
 
 impl Scanner {
@@ -72,6 +84,7 @@ impl Scanner {
                 build_index(&self.context, key);
                 yield_once().await;
             }
+            self.loader.apply_sort_bound();
             if let Some(segment) = self.gather_segment()? {
                 return Ok(Some(segment));
             }
@@ -92,17 +105,28 @@ impl Scanner {
     fn gather_segment(&mut self) -> Result<Option<Segment>> {
         let (scan, splits) = (self.loader.scan.clone(), self.loader.splits.clone());
         let (mut rows, mut first_split) = (GatheredRows::default(), None::<&Split>);
+        // A top-N can set its bound only between segments, so the first ones are small.
+        let target_row_count = (self.loader.sort_bound.as_ref())
+            .map_or(usize::MAX, |_| MIN_RANKED_ROW_COUNT.max(2 * self.read_row_count));
         while rows.has_room()
+            && rows.get_row_count() < target_row_count
             && let Some(row_group) = self.loader.peek_row_group().filter(|it| it.can_gather())
             && let split = &splits[row_group.split_index]
             && split.restriction == first_split.get_or_insert(split).restriction
         {
             self.missing_indexes.append(&mut row_group.missing_indexes);
             if rows.take_matches(&self.context, &scan.spec, row_group) {
+                let disk_bytes = row_group.restored_bytes;
                 self.loader.take_row_group();
+                self.record_read(ReadCounts {
+                    read_row_group_count: 1,
+                    disk_bytes,
+                    ..Default::default()
+                });
             }
         }
         let Some(split) = first_split else { return Ok(None) };
+        self.record_read(ReadCounts { memory_bytes: rows.get_size_bytes(), ..Default::default() });
         let segment = Segment::from_gathered_rows(rows, scan.spec.schema.fields().len());
         self.restrict_segment(split, segment).map(Some)
     }
@@ -110,24 +134,42 @@ impl Scanner {
     fn open_decoder(&mut self) -> Result<Option<RowGroupDecoder>> {
         let Some(mut loaded) = self.loader.take_row_group() else { return Ok(None) };
         self.missing_indexes.append(&mut loaded.row_group.missing_indexes);
-        self.context.counters.bytes.increment(loaded.row_group.get_input_bytes());
+        self.record_read(ReadCounts {
+            row_group_count: 0,
+            read_row_group_count: 1,
+            memory_bytes: loaded.row_group.measure_vectors() - loaded.row_group.restored_bytes,
+            disk_bytes: loaded.row_group.restored_bytes,
+            store_bytes: measure_chunks(loaded.row_group.list_required_chunks()),
+        });
         let split = &self.loader.splits[loaded.row_group.split_index];
         RowGroupDecoder::new(&self.context, split, loaded).map(Some)
     }
 
     async fn decode_segment(&mut self, mut decoder: RowGroupDecoder) -> Result<Segment> {
-        let split = &self.loader.splits[decoder.loaded.row_group.split_index];
-        let spec = &self.loader.scan.spec;
+        let splits = self.loader.splits.clone();
+        let (split, spec) = (&splits[decoder.loaded.row_group.split_index], &self.loader.scan.spec);
         let segment = decoder.read_segment(&self.context, spec, split).await?;
         self.decoder = (!decoder.is_finished()).then_some(decoder);
         self.restrict_segment(split, segment)
     }
 
-    fn restrict_segment(&self, split: &Split, mut segment: Segment) -> Result<Segment> {
+    fn record_read(&self, read: ReadCounts) {
+        self.context
+            .counters
+            .bytes
+            .increment(read.memory_bytes + read.disk_bytes + read.store_bytes);
+        self.loader.update_read_counts(|counts| *counts = [*counts, read].into_iter().sum());
+    }
+
+    fn restrict_segment(&mut self, split: &Split, mut segment: Segment) -> Result<Segment> {
         let spec = &self.loader.scan.spec;
         if let Some(range) = &split.restriction {
             range.retain_rows(&mut segment).map_err(|error| report_read_error(spec, &error))?;
         }
+        if let Some(bound) = &self.loader.sort_bound {
+            bound.retain_rows(&mut segment).map_err(|error| report_read_error(spec, &error))?;
+        }
+        self.read_row_count += segment.selection.get_row_count();
         self.context.counters.rows.increment(segment.selection.get_selected_count() as u64);
         Ok(segment)
     }

@@ -169,6 +169,7 @@ impl Directory {
     /// Adds the files whose partitions may match the filters of `plan`, in order of their paths.
     pub(crate) fn plan_scan(&self, plan: &mut ScanPlan) -> Result<()> {
         self.conflicts.iter().try_for_each(|conflict| conflict.check_columns(&plan.spec.schema))?;
+        plan.table_file_count = Some(self.files.len() as u64);
         plan.spec.name_mapping = self.name_mapping.clone();
         if let Some(mut finder) = plan.filters.create_threshold_finder(&self.schema) {
             finder.add_files(&self.bounds, |index| self.files[index].summary.row_count);

@@ -88,6 +88,7 @@ impl PinnedSnapshot {
             check_column(&plan.spec, column, &self.schema)?;
         }
         let Some((_, list)) = &self.snapshot else { return Ok(()) };
+        plan.table_file_count = list.counts.get_data_file_count();
         plan.spec.name_mapping = self.metadata.name_mapping.clone();
         plan.spec.name_mapping_conflict = self.metadata.name_mapping_conflict.clone();
         plan.spec.defaults = self.schema.defaults.clone();

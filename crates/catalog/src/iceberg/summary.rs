@@ -11,6 +11,10 @@ pub(crate) struct ContentCounts(pub [Option<u64>; 4]);
 impl ContentCounts {
     pub(super) const ZERO: Self = Self([Some(0); 4]);
 
+    pub(super) fn get_data_file_count(self) -> Option<u64> {
+        self.0[0]
+    }
+
     pub(super) fn get_data_row_count(self) -> Option<u64> {
         self.0[1]
     }

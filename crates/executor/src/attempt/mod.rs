@@ -29,7 +29,7 @@ use shoal_core::{
 use shoal_planner::{
     BucketRule, Exchange, Fragment, PlanRef, RowSource, TaskDescriptor, is_deterministic,
 };
-use shoal_scan::{Split, TableScanExec, declare_ranges};
+use shoal_scan::{ReadCounter, Split, TableScanExec, declare_ranges, narrow_struct_columns};
 use tokio::sync::OnceCell;
 
 use crate::attempt::pipeline::{Pipeline, Source, run_pipelines};
@@ -149,7 +149,9 @@ impl Attempt<'_> {
         let tasks: Vec<_> =
             assignment.descriptors.iter().map(|it| TaskDescriptor::decode(it)).try_collect()?;
         let mut reuse = AttemptReuse::new(executor, assignment, &tasks);
-        let leaves = assign_splits(list_leaves(&fragment.plan, LeafScope::Attempt), tasks);
+        let read_counter = ReadCounter::default();
+        let leaves =
+            assign_splits(list_leaves(&fragment.plan, LeafScope::Attempt), tasks, &read_counter);
         let memory = &executor.store.memory;
         let mut phase = query.memory.account.enter_phase(AttemptPhase::AwaitingMemory);
         let _permit = memory
@@ -207,6 +209,7 @@ impl Attempt<'_> {
             compute_time,
             row_limit: fragment.row_limit,
             spilled_bytes: written.spilled_bytes + resources.spilled_bytes.load(Relaxed),
+            reads: read_counter.get_counts(),
             hot_key_count: resources.hot_keys.key_count.load(Relaxed),
             hot_row_count: resources.hot_keys.row_count.load(Relaxed),
         };
@@ -217,7 +220,7 @@ impl Attempt<'_> {
 
     async fn decode_stage(&self) -> Result<PreparedStage> {
         let mut fragment = Fragment::decode(&self.assignment.fragment, &self.executor.context)?;
-        fragment.plan = declare_ranges(fragment.plan)?;
+        fragment.plan = declare_ranges(narrow_struct_columns(fragment.plan)?)?;
         Ok(PreparedStage { fragment, template: OnceCell::new(), attempts: Default::default() })
     }
 
@@ -353,7 +356,11 @@ impl Attempt<'_> {
 }
 
 /// Gives each scan among `leaves` the splits of `tasks`.
-fn assign_splits(mut leaves: Vec<PlanRef>, tasks: Vec<TaskDescriptor>) -> Vec<PlanRef> {
+fn assign_splits(
+    mut leaves: Vec<PlanRef>,
+    tasks: Vec<TaskDescriptor>,
+    read_counter: &ReadCounter,
+) -> Vec<PlanRef> {
     let scans = leaves.iter_mut().filter(|leaf| leaf.is::<TableScanExec>()).collect_vec();
     let mut splits: Vec<Vec<Split>> = vec![Vec::new(); scans.len()];
     for task in tasks {
@@ -361,7 +368,7 @@ fn assign_splits(mut leaves: Vec<PlanRef>, tasks: Vec<TaskDescriptor>) -> Vec<Pl
     }
     for (leaf, splits) in std::iter::zip(scans, splits) {
         if let Some(scan) = leaf.downcast_ref::<TableScanExec>() {
-            *leaf = Arc::new(scan.with_splits(splits));
+            *leaf = Arc::new(scan.with_splits(splits).with_read_counter(read_counter.clone()));
         }
     }
     leaves

@@ -60,6 +60,8 @@ impl FusedStage {
             return Ok(None);
         };
 
+        let bounded_scan = fused.add_sort_bound(scan);
+        let scan = bounded_scan.as_ref().unwrap_or(scan);
         let segments = scan.read_segments(Arc::clone(scan_context));
         let segments = segments.map_err(|error| DataFusionError::External(error.into()));
         let reservation = MemoryConsumer::new("a fused stage").register(context.memory_pool());

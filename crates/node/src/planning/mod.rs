@@ -18,7 +18,7 @@ use shoal_catalog::Catalog;
 use shoal_core::{QueryGraph, RequiredGrants, Result, Snapshots};
 use shoal_ledger::Ledger;
 use shoal_pgcatalog::{Backends, QueryLimiter, SystemCatalog};
-use shoal_planner::{SplitOptions, StagedPlan, plan_stages};
+use shoal_planner::{SplitOptions, StagedPlan, check_scan_size, plan_stages};
 use shoal_server::QueryRequest;
 use shoal_sql::{Description, PlannedQuery, Query, Session, SqlPlanner, convert_error};
 
@@ -95,6 +95,7 @@ impl QueryPlanner {
         &self,
         QueryRequest { session, query, parameters, .. }: &QueryRequest,
         options: &SplitOptions,
+        scan_limit_bytes: Option<u64>,
         find_graph: impl FnOnce(u128) -> F,
     ) -> Result<PinnedPlan> {
         let tables = SnapshotRecorder::new(&self.tables, &self.system_catalog, session);
@@ -107,6 +108,9 @@ impl QueryPlanner {
             };
             self.sql.plan_or_reuse(session, query, parameters, &tables, find_graph).await?
         };
+        if let (Either::Left(planned), Some(limit_bytes)) = (&planned, scan_limit_bytes) {
+            check_scan_size(&planned.plan, limit_bytes)?;
+        }
         let source = match planned {
             Either::Left(it) => PlanSource::Planned(plan_stages(it.plan, options)?, it.schema),
             Either::Right(graph) => PlanSource::Reused(graph),

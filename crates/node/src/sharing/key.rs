@@ -13,7 +13,7 @@ use crate::forwarding::queries::{encode_parameters, encode_value};
 pub(crate) fn derive_sharing_key(
     QueryRequest { session, query, parameters, .. }: &QueryRequest,
     plan_digest: u128,
-    QueryLimits { run_time, memory_bytes, spill_bytes, result_bytes }: QueryLimits,
+    QueryLimits { run_time, memory_bytes, spill_bytes, result_bytes, scan_bytes }: QueryLimits,
 ) -> Option<u128> {
     let sql = query.get_text();
     let is_profiled = sql.get(..7).is_some_and(|word| word.eq_ignore_ascii_case("explain"));
@@ -28,7 +28,7 @@ pub(crate) fn derive_sharing_key(
     settings.remove("application_name");
     let parameters =
         if parameters.is_empty() { Vec::new() } else { encode_parameters(parameters).ok()? };
-    let limits = (run_time, memory_bytes, spill_bytes, result_bytes);
+    let limits = (run_time, memory_bytes, spill_bytes, result_bytes, scan_bytes);
     let digest = Sha256::digest(encode_value(&(plan_digest, sql, parameters, settings, limits)));
     digest.first_chunk().copied().map(u128::from_be_bytes)
 }

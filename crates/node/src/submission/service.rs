@@ -240,7 +240,7 @@ impl NodeService {
     pub(crate) async fn explain_locally(&self, request: QueryRequest) -> Result<String> {
         let (planner, options) = (Arc::clone(&self.planner), self.create_split_options(&request));
         let explain = |request| async move {
-            match planner.plan_query(&request, &options, |_| ready(None)).await?.source {
+            match planner.plan_query(&request, &options, None, |_| ready(None)).await?.source {
                 PlanSource::Planned(stages, _) => Ok(stages.to_string()),
                 PlanSource::Reused(_) => Err(Error::internal("EXPLAIN reused a graph")),
             }
@@ -416,7 +416,7 @@ impl NodeService {
                 async move { sharing.join_queries(key?, role).await }
             };
             let PinnedPlan { source, catalog_time, snapshots, tables, listing_grants } =
-                planner.plan_query(&request, &options, find_graph).await?;
+                planner.plan_query(&request, &options, limits.scan_bytes, find_graph).await?;
             let parameters = request.parameters.iter().map(ToString::to_string).collect();
             let graph = match source {
                 PlanSource::Planned(stages, schema) => {

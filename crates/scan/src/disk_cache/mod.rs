@@ -266,6 +266,7 @@ impl DiskCache {
                 self.insert_column(context, key, &column);
             }
             context.cache.insert_column(key, column.clone());
+            row_group.restored_bytes += column.memory_bytes as u64;
             row_group.cached_columns[column_index] = Some(column);
         }
     }

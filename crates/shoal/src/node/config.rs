@@ -100,8 +100,8 @@ fn parse_classes(table: &Entry) -> Result<LimitPolicy> {
 }
 
 pub(super) fn parse_limits(table: &Entry) -> Result<QueryLimits> {
-    let [run_time, memory, spill, result_size] =
-        table.get_fields(["run_time", "memory", "spill", "result_size"])?;
+    let [run_time, memory, spill, result_size, scan_size] =
+        table.get_fields(["run_time", "memory", "spill", "result_size", "scan_size"])?;
     let parse_size = |text: &str| {
         text.parse().map(|ByteSize(size_bytes)| size_bytes).or(Err("expected a size such as 2GiB"))
     };
@@ -114,6 +114,7 @@ pub(super) fn parse_limits(table: &Entry) -> Result<QueryLimits> {
         memory_bytes: memory.parse_string(parse_size)?,
         spill_bytes: spill.parse_string(parse_size)?,
         result_bytes: result_size.parse_string(parse_size)?,
+        scan_bytes: scan_size.parse_string(parse_size)?,
     })
 }
 

@@ -2,8 +2,10 @@
 //! structs, maps and arrays convert.
 
 use arrow::datatypes::DataType;
-use datafusion::common::Result;
-use datafusion::logical_expr::{Expr, lit};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{Expr, lit, when};
+use itertools::Itertools;
+use shoal_functions::field_names::get_field_name;
 use shoal_functions::json::{self, binary, builders, operators};
 use shoal_functions::{Kernel, find_kernel};
 
@@ -67,9 +69,32 @@ impl Typer {
             let mode = lit(if is_index { "element" } else { "member" });
             return call_kernel(operators::SELECT, [value.expr, key, mode], &JSONB);
         }
+        if let Some(member) = self.select_struct_member(&value, &key).filter(|_| !is_index) {
+            return member;
+        }
         let kernel = if is_index { json::GET_ELEMENT } else { json::GET_MEMBER };
         Ok(call_kernel(kernel, [self.convert_to_json_text(value)?.expr, key], &TEXT)?
             .cast_to(&JSON))
+    }
+
+    /// Binds `column -> 'name'` to one field of a struct column, so that a scan reads no other.
+    fn select_struct_member(&self, value: &Bound, key: &Expr) -> Option<Result<Bound>> {
+        let name = key.as_literal()?.try_as_str()??;
+        // The fields of `ROW(…)` have other names in JSON.
+        let fields = value.list_fields().filter(|it| it.first().is_some_and(|it| it.0 != "c0"))?;
+        let named = fields.into_iter().filter(|(field_name, _)| get_field_name(field_name) == name);
+        let (_, field) = named.exactly_one().ok().filter(|_| value.expr.try_as_col().is_some())?;
+        let select = || {
+            let text =
+                builders::CONVERT.call([self.get_zone_literal(), field.expr.clone()], &TEXT)?;
+            let [null, json_null] =
+                [None, Some("null".into())].map(|it| lit(ScalarValue::Utf8View(it)));
+            let member = when(value.expr.clone().is_null(), null)
+                .when(field.expr.is_null(), json_null)
+                .otherwise(text)?;
+            Ok(Bound::new(member, TEXT).cast_to(&JSON))
+        };
+        Some(select())
     }
 
     /// Binds `value #> path`, whose result is `jsonb` if `value` is.

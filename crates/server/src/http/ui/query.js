@@ -129,6 +129,8 @@ function createStageTable(stages) {
     ["Batch time, p50 / max", formatRange("batch_micros", formatDuration), "number"],
     ["Task time, p50 / max", formatRange("task_compute_micros", formatDuration), "number"],
     ["Task size, p50 / max", formatRange("task_input_bytes", formatBytes), "number"],
+    ["Row groups read", ({ reads }) => `${formatCount(reads.read_row_group_count)} of ${formatCount(reads.row_group_count)}`, "number"],
+    ["Memory / disk / store", ({ reads }) => [reads.memory_bytes, reads.disk_bytes, reads.store_bytes].map((it) => formatBytes(it)).join(" / "), "number"],
     ["Output rows", (stage) => formatCount(stage.output_row_count), "number"],
     ["Output size", (stage) => formatBytes(stage.output_bytes), "number"],
     ["Hot keys", (stage) => stage.hot_key_count, "number"],
