@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, TimestampMicrosecondArray};
+use arrow::array::{
+    ArrayRef, ArrowNativeTypeOp, AsArray, BooleanArray, Int64Array, TimestampMicrosecondArray,
+};
+use arrow::compute::{cast, try_binary};
 use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Int32Type, Int64Type,
     IntervalMonthDayNanoType as Intervals, TimestampMicrosecondType as Timestamps,
@@ -69,6 +72,21 @@ pub const FIRST_OCCURRENCE: Kernel = Kernel::new("pg.first_occurrence", |argumen
     shift_zone(arguments, |utc, zone| {
         calendar::convert_to_first_instant(calendar::convert_to_local(utc, zone)?, zone)
     })
+});
+/// `(time or timestamp[tz], bigint) -> the same`: rounds to a multiple of so many microseconds. As in
+/// PostgreSQL, a tie goes away from midnight or from the start of 2000.
+pub const ROUND_FRACTION: Kernel = Kernel::new("pg.round_fraction", |arguments| {
+    const MICROS_BEFORE_2000: i64 = 946_684_800_000_000;
+    let is_timestamp = matches!(arguments.return_type, DataType::Timestamp(..));
+    let micros = cast(&arguments.get_array(0)?, &DataType::Int64)?;
+    let units = arguments.get_primitives::<Int64Type>(1)?;
+    let rounded: Int64Array =
+        try_binary(micros.as_primitive::<Int64Type>(), &units, |micros, unit| {
+            let is_tie_downward = is_timestamp && micros < MICROS_BEFORE_2000;
+            let shifted = micros.add_checked(unit / 2 - i64::from(is_tie_downward))?;
+            shifted.sub_checked(shifted.rem_euclid(unit))
+        })?;
+    Ok(cast(&rounded, arguments.return_type)?)
 });
 /// `(timestamp[tz], zone) -> date`: the greatest date that is not greater than the timestamp.
 pub const FLOOR_DATE: Kernel = Kernel::new("pg.floor_date", |arguments| {

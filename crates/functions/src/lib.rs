@@ -3,6 +3,7 @@
 //! evaluate a plan's expressions.
 
 pub mod array_tests;
+pub mod bits;
 pub mod bounded_functions;
 pub mod buckets;
 pub mod bytes;

@@ -17,6 +17,10 @@ use crate::{
 };
 
 const KERNELS: &[Kernel] = &[
+    crate::bits::FROM_INTEGER,
+    crate::bits::FROM_TEXT,
+    crate::bits::TO_INTEGER,
+    crate::datetime::ROUND_FRACTION,
     IDENTITY,
     crate::extreme_rows::HINT,
     buckets::OF_FLOAT,

@@ -20,8 +20,7 @@ use crate::definitions::{DEFINITIONS, Definition, INFORMATION_SCHEMA, PG_CATALOG
 use crate::lanes::{Attempt, create_cancelled_error};
 use crate::memory::{PARSER_BYTES_PER_BYTE, check_limits, reserve_bytes};
 use crate::type_catalog::{
-    ARRAY_INPUT_FUNCTION, find_function_name, find_type_by_name, find_type_by_oid,
-    format_catalog_type,
+    find_function_name, find_type_by_name, find_type_by_oid, format_catalog_type, list_functions,
 };
 use crate::value::{ObjectKind, Row, Value};
 use crate::{SettingChange, SystemCatalog, TableEntry, TableKind};
@@ -69,7 +68,7 @@ impl Tables {
     }
 
     fn add_table(&mut self, table: TableEntry) {
-        let mut oid = derive_table_oid(&table);
+        let mut oid = derive_table_oid(&table.namespace, &table.name);
         while self.by_oid.contains_key(&oid) {
             oid = hash_name(&oid.to_string());
         }
@@ -165,7 +164,10 @@ impl Context {
                 name: format!("{}{suffix}", table.name),
                 kind: TableKind::Metadata,
             })
-            .filter(|table| self.constants.identifies_table(&table.name, derive_table_oid(table)))
+            .filter(|table| {
+                self.constants
+                    .identifies_table(&table.name, derive_table_oid(&table.namespace, &table.name))
+            })
             .collect()
     }
 
@@ -260,7 +262,7 @@ impl Context {
                 self.list_roles().into_iter().find(|role| role.1 == name).map(|role| role.0)
             }
             (ObjectKind::Function, [.., name]) => {
-                (name == ARRAY_INPUT_FUNCTION.1).then_some(ARRAY_INPUT_FUNCTION.0)
+                list_functions().find(|function| function.1 == *name).map(|function| function.0)
             }
             _ => None,
         })
@@ -320,8 +322,8 @@ pub(crate) fn get_namespace_oid(name: &str) -> i64 {
     if name == PG_CATALOG { PG_CATALOG_OID } else { hash_name(name) }
 }
 
-fn derive_table_oid(table: &TableEntry) -> i64 {
-    hash_name(&format!("{}\0{}", table.namespace, table.name))
+pub(crate) fn derive_table_oid(namespace: &str, name: &str) -> i64 {
+    hash_name(&format!("{namespace}\0{name}"))
 }
 
 /// An OID depends only on the name, so that it is the same at every node and in every query.

@@ -35,6 +35,16 @@ CREATE TABLE pg_catalog.pg_type (
     typtypmod int4 DEFAULT '-1', typndims int4, typcollation oid, typdefaultbin text,
     typdefault text, typacl text[]);
 
+CREATE TABLE pg_catalog.pg_description (objoid oid, classoid oid, objsubid int4, description text);
+
+CREATE TABLE pg_catalog.pg_proc (
+    oid oid, proname name, pronamespace oid DEFAULT 11, proowner oid DEFAULT 10, prolang oid,
+    procost float4, prorows float4, provariadic oid, prosupport regproc, prokind "char" DEFAULT 'f',
+    prosecdef bool, proleakproof bool, proisstrict bool, proretset bool, provolatile "char",
+    proparallel "char", pronargs int2, pronargdefaults int2, prorettype oid, proargtypes oid[],
+    proallargtypes oid[], proargmodes "char"[], proargnames text[], proargdefaults text,
+    protrftypes oid[], prosrc text, probin text, prosqlbody text, proconfig text[], proacl text[]);
+
 CREATE TABLE pg_catalog.pg_database (
     oid oid DEFAULT 5, datname name, datdba oid DEFAULT 10, encoding int4 DEFAULT 6,
     datlocprovider "char" DEFAULT 'c', datistemplate bool, datallowconn bool DEFAULT true,
@@ -111,6 +121,19 @@ CREATE TABLE information_schema.table_privileges (
     table_name name, privilege_type text DEFAULT 'SELECT', is_grantable text DEFAULT 'NO',
     with_hierarchy text DEFAULT 'YES');
 
+CREATE TABLE information_schema.character_sets (
+    character_set_catalog name, character_set_schema name, character_set_name name DEFAULT 'UTF8',
+    character_repertoire name DEFAULT 'UCS', form_of_use name DEFAULT 'UTF8',
+    default_collate_catalog name, default_collate_schema name DEFAULT 'pg_catalog',
+    default_collate_name name DEFAULT 'C');
+
+CREATE TABLE information_schema.sql_implementation_info (
+    implementation_info_id text, implementation_info_name text, integer_value int4,
+    character_value text, comments text);
+
+CREATE TABLE information_schema.sql_sizing (
+    sizing_id int4, sizing_name text, supported_value int4 DEFAULT 63, comments text);
+
 -- The tables below are empty.
 
 CREATE TABLE pg_catalog.pg_am (oid oid, amname name, amhandler regproc, amtype "char");
@@ -136,8 +159,6 @@ CREATE TABLE pg_catalog.pg_constraint (
 CREATE TABLE pg_catalog.pg_depend (
     classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4,
     deptype "char");
-
-CREATE TABLE pg_catalog.pg_description (objoid oid, classoid oid, objsubid int4, description text);
 
 CREATE TABLE pg_catalog.pg_enum (oid oid, enumtypid oid, enumsortorder float4, enumlabel name);
 
@@ -188,14 +209,6 @@ CREATE TABLE pg_catalog.pg_policy (
     oid oid, polname name, polrelid oid, polcmd "char", polpermissive bool, polroles oid[],
     polqual text, polwithcheck text);
 
-CREATE TABLE pg_catalog.pg_proc (
-    oid oid, proname name, pronamespace oid, proowner oid, prolang oid, procost float4,
-    prorows float4, provariadic oid, prosupport regproc, prokind "char", prosecdef bool,
-    proleakproof bool, proisstrict bool, proretset bool, provolatile "char", proparallel "char",
-    pronargs int2, pronargdefaults int2, prorettype oid, proargtypes oid[], proallargtypes oid[],
-    proargmodes "char"[], proargnames text[], proargdefaults text, protrftypes oid[], prosrc text,
-    probin text, prosqlbody text, proconfig text[], proacl text[]);
-
 CREATE TABLE pg_catalog.pg_publication (
     oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool,
     pubdelete bool, pubtruncate bool, pubviaroot bool);
@@ -231,6 +244,45 @@ CREATE TABLE pg_catalog.pg_trigger (
     tgisinternal bool, tgconstrrelid oid, tgconstrindid oid, tgconstraint oid, tgdeferrable bool,
     tginitdeferred bool, tgnargs int2, tgattr int2[], tgargs text, tgqual text, tgoldtable name,
     tgnewtable name);
+
+CREATE TABLE pg_catalog.pg_db_role_setting (setdatabase oid, setrole oid, setconfig text[]);
+
+CREATE TABLE pg_catalog.pg_default_acl (
+    oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype "char", defaclacl text[]);
+
+CREATE TABLE pg_catalog.pg_foreign_data_wrapper (
+    oid oid, fdwname name, fdwowner oid, fdwhandler oid, fdwvalidator oid, fdwacl text[],
+    fdwoptions text[]);
+
+CREATE TABLE pg_catalog.pg_locks (
+    locktype text, database oid, relation oid, page int4, tuple int2, virtualxid text,
+    transactionid int8, classid oid, objid oid, objsubid int2, virtualtransaction text, pid int4,
+    mode text, granted bool, fastpath bool, waitstart timestamptz);
+
+CREATE TABLE pg_catalog.pg_replication_slots (
+    slot_name name, plugin name, slot_type text, datoid oid, database name, temporary bool,
+    active bool, active_pid int4, xmin int8, catalog_xmin int8, restart_lsn text,
+    confirmed_flush_lsn text, wal_status text, safe_wal_size int8, two_phase bool, conflicting bool);
+
+CREATE TABLE pg_catalog.pg_seclabel (
+    objoid oid, classoid oid, objsubid int4, provider text, label text);
+
+CREATE TABLE pg_catalog.pg_sequences (
+    schemaname name, sequencename name, sequenceowner name, data_type regtype, start_value int8,
+    min_value int8, max_value int8, increment_by int8, cycle bool, cache_size int8, last_value int8);
+
+CREATE TABLE pg_catalog.pg_shseclabel (objoid oid, classoid oid, provider text, label text);
+
+CREATE TABLE pg_catalog.pg_stat_gssapi (
+    pid int4, gss_authenticated bool, principal text, encrypted bool, credentials_delegated bool);
+
+CREATE TABLE pg_catalog.pg_stats (
+    schemaname name, tablename name, attname name, inherited bool, null_frac float4, avg_width int4,
+    n_distinct float4, most_common_vals text[], most_common_freqs float4[], histogram_bounds text[],
+    correlation float4);
+
+CREATE TABLE information_schema.check_constraints (
+    constraint_catalog name, constraint_schema name, constraint_name name, check_clause text);
 
 CREATE TABLE information_schema.constraint_column_usage (
     table_catalog name, table_schema name, table_name name, column_name name,

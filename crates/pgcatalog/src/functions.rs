@@ -14,7 +14,7 @@ use crate::definitions::PG_CATALOG;
 use crate::memory::{PARSER_BYTES_PER_BYTE, reserve_bytes};
 use crate::trino_tables::format_type_name;
 use crate::type_catalog::{find_type_by_oid, format_catalog_type};
-use crate::types::get_column_comment;
+use crate::types::{TypeDigits, get_column_comment};
 use crate::value::{ObjectKind, SqlType, Value};
 
 /// Receives values of the function's parameter types.
@@ -48,6 +48,7 @@ pub(crate) fn find_constant_function(name: &str) -> Option<(SqlType, Value)> {
         | "pg_get_triggerdef"
         | "pg_size_pretty"
         | "pg_tablespace_location" => (SqlType::Text, Value::Null),
+        "_pg_char_max_length" => (SqlType::Integer, Value::Null),
         "pg_database_size"
         | "pg_indexes_size"
         | "pg_relation_size"
@@ -70,6 +71,18 @@ pub(crate) fn find_function(name: &str, argument_count: usize) -> Option<Functio
     use ObjectKind::{Class, Namespace, Role};
     use SqlType::*;
     let (parameter_types, return_type, evaluate): (_, _, Implementation) = match name {
+        "_pg_datetime_precision" => (vec![Oid, Integer], Integer, |_, arguments| {
+            Ok(find_digits(arguments).and_then(|it| it.datetime_precision).into())
+        }),
+        "_pg_numeric_precision" => (vec![Oid, Integer], Integer, |_, arguments| {
+            Ok(find_digits(arguments).and_then(|it| it.precision).into())
+        }),
+        "_pg_numeric_precision_radix" => (vec![Oid, Integer], Integer, |_, arguments| {
+            Ok(find_digits(arguments).and_then(|it| it.radix).into())
+        }),
+        "_pg_numeric_scale" => (vec![Oid, Integer], Integer, |_, arguments| {
+            Ok(find_digits(arguments).and_then(|it| it.scale).into())
+        }),
         "cancel_query" => (vec![Text], Boolean, |context, arguments| {
             Ok(context.cancel_query(get_text(arguments, 0).parse()?)?.into())
         }),
@@ -146,6 +159,12 @@ fn get_integer(arguments: &[Value], index: usize) -> i64 {
 
 fn get_text(arguments: &[Value], index: usize) -> &str {
     arguments[index].as_text().unwrap_or_default()
+}
+
+/// `arguments` are a type's OID and its modifier.
+fn find_digits(arguments: &[Value]) -> Option<TypeDigits> {
+    let postgres_type = find_type_by_oid(get_integer(arguments, 0))?;
+    Some(TypeDigits::new(&postgres_type, get_integer(arguments, 1) as i32))
 }
 
 /// `arguments` are a table's OID and a column's number.

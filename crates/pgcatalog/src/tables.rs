@@ -1,19 +1,30 @@
 //! The rows of the system tables.
 
 use arrow::datatypes::Field;
-use pgwire::api::Type;
 use shoal_core::Result;
-use shoal_sql::Setting;
+use shoal_sql::{SERVER_VERSION, Setting};
 
 use crate::TableEntry;
 use crate::backends::BackendRequest;
-use crate::context::{Context, get_namespace_oid};
-use crate::definitions::Definition;
-use crate::type_catalog::{format_catalog_type, list_type_rows};
+use crate::context::{Context, derive_table_oid, get_namespace_oid};
+use crate::definitions::{Definition, PG_CATALOG};
+use crate::type_catalog::{format_catalog_type, list_functions, list_type_rows};
 use crate::types::{
-    get_array_element, get_column_type, get_precision_and_scale, get_type_modifier, get_type_size,
+    TypeDigits, get_array_element, get_column_comment, get_column_type, get_type_modifier,
+    get_type_size,
 };
 use crate::value::{Row, Value};
+
+/// The standard's IDs of the limits on names.
+const NAME_SIZINGS: [(i64, &str); 7] = [
+    (30, "COLUMN NAME"),
+    (31, "CURSOR NAME"),
+    (32, "SCHEMA NAME"),
+    (34, "CATALOG NAME"),
+    (35, "TABLE NAME"),
+    (107, "USER NAME"),
+    (10005, "IDENTIFIER"),
+];
 
 /// How the rows of a system table that is not empty are derived.
 #[derive(Clone, Copy)]
@@ -55,16 +66,24 @@ pub(crate) struct ColumnTable {
     /// The number of columns that identify the table.
     pub(crate) key_count: usize,
     create_key: fn(&ListedTable) -> Vec<Value>,
-    create_row: fn(&Definition, &Context, &Field, i64) -> Row,
+    /// The name of the column that holds a column's number, from 1.
+    number_column: &'static str,
+    create_row: fn(&Definition, &Context, &Field, i64) -> Option<Row>,
 }
 
 impl ColumnTable {
+    /// Returns whether the system table's column at `index` holds a column's number.
+    pub(crate) fn is_number_column(&self, index: usize) -> bool {
+        self.definition.columns[index].name == self.number_column
+    }
+
     /// The table's schema must have been loaded.
     pub(crate) fn list_columns(&self, context: &Context, oid: i64) -> Result<Vec<Row>> {
         let Some(schema) = context.get_schema(oid) else { return Ok(Vec::new()) };
         let fields = schema.fields().iter().zip(1..);
-        let rows = fields
-            .map(|(field, number)| (self.create_row)(self.definition, context, field, number));
+        let rows = fields.filter_map(|(field, number)| {
+            (self.create_row)(self.definition, context, field, number)
+        });
         rows.map(|row| context.charge_row(row)).collect()
     }
 }
@@ -104,7 +123,10 @@ fn find_postgres_contents(definition: &'static Definition) -> Option<Contents> {
             definition,
             key_count: 1,
             create_key: |table| vec![table.oid.into()],
-            create_row: create_attribute_row,
+            number_column: "attnum",
+            create_row: |definition, _, field, number| {
+                Some(create_attribute_row(definition, field, number))
+            },
         }),
         "pg_class" => Contents::Tables(|definition, table| {
             Some(definition.create_row([
@@ -116,6 +138,27 @@ fn find_postgres_contents(definition: &'static Definition) -> Option<Contents> {
         }),
         "pg_database" => Contents::Rows(|definition, context| {
             Ok(vec![definition.create_row([("datname", context.session.get_database().into())])])
+        }),
+        "pg_description" => Contents::Columns(ColumnTable {
+            definition,
+            key_count: 2,
+            create_key: |table| {
+                vec![table.oid.into(), derive_table_oid(PG_CATALOG, "pg_class").into()]
+            },
+            number_column: "objsubid",
+            create_row: |definition, _, field, number| {
+                let comment = get_column_comment(field)?;
+                Some(
+                    definition
+                        .create_row([("objsubid", number.into()), ("description", comment.into())]),
+                )
+            },
+        }),
+        "pg_proc" => Contents::Rows(|definition, _| {
+            let create_row = |(oid, name): (i64, String)| {
+                definition.create_row([("oid", oid.into()), ("proname", name.into())])
+            };
+            Ok(list_functions().map(create_row).collect())
         }),
         "pg_namespace" => Contents::Rows(|definition, context| {
             let create_row = |name: &String| {
@@ -192,11 +235,35 @@ fn find_postgres_contents(definition: &'static Definition) -> Option<Contents> {
 
 fn find_standard_contents(definition: &'static Definition) -> Option<Contents> {
     Some(match definition.name.as_str() {
+        "character_sets" => Contents::Rows(|definition, context| {
+            let database = context.session.get_database();
+            Ok(vec![definition.create_row([("default_collate_catalog", database.into())])])
+        }),
+        "sql_implementation_info" => Contents::Rows(|definition, _| {
+            let rows = [("17", "DBMS NAME", "PostgreSQL"), ("18", "DBMS VERSION", SERVER_VERSION)];
+            Ok(Vec::from(rows.map(|(id, name, value)| {
+                definition.create_row([
+                    ("implementation_info_id", id.into()),
+                    ("implementation_info_name", name.into()),
+                    ("character_value", value.into()),
+                ])
+            })))
+        }),
+        "sql_sizing" => Contents::Rows(|definition, _| {
+            let create_row = |(id, noun): (i64, &str)| {
+                let name = format!("MAXIMUM {noun} LENGTH");
+                definition.create_row([("sizing_id", id.into()), ("sizing_name", name.into())])
+            };
+            Ok(NAME_SIZINGS.map(create_row).into())
+        }),
         "columns" => Contents::Columns(ColumnTable {
             definition,
             key_count: 3,
             create_key: |table| vec![table.get_database(), table.get_namespace(), table.get_name()],
-            create_row: create_column_row,
+            number_column: "ordinal_position",
+            create_row: |definition, context, field, number| {
+                Some(create_column_row(definition, context, field, number))
+            },
         }),
         "schemata" => Contents::Rows(|definition, context| {
             let database = context.session.get_database();
@@ -230,7 +297,7 @@ fn create_standard_row(definition: &Definition, table: &ListedTable, detail: (&s
     ])
 }
 
-fn create_attribute_row(definition: &Definition, _: &Context, field: &Field, number: i64) -> Row {
+fn create_attribute_row(definition: &Definition, field: &Field, number: i64) -> Row {
     let column_type = get_column_type(field);
     definition.create_row([
         ("attname", field.name().into()),
@@ -250,23 +317,8 @@ fn create_column_row(
     number: i64,
 ) -> Row {
     let column_type = get_column_type(field);
-    let (precision, radix, scale): (Option<i64>, Option<i64>, Option<i64>) = match column_type {
-        Type::INT2 | Type::INT4 | Type::INT8 => {
-            (Some(i64::from(get_type_size(&column_type)) * 8), Some(2), Some(0))
-        }
-        Type::FLOAT4 => (Some(f32::MANTISSA_DIGITS.into()), Some(2), None),
-        Type::FLOAT8 => (Some(f64::MANTISSA_DIGITS.into()), Some(2), None),
-        Type::NUMERIC => {
-            let (precision, scale) = get_precision_and_scale(field).unzip();
-            (precision.map(Into::into), Some(10), scale.map(Into::into))
-        }
-        _ => (None, None, None),
-    };
-    let fractional_digits: Option<i64> = match column_type {
-        Type::DATE => Some(0),
-        Type::TIME | Type::TIMESTAMP | Type::TIMESTAMPTZ | Type::INTERVAL => Some(6),
-        _ => None,
-    };
+    let TypeDigits { precision, radix, scale, datetime_precision } =
+        TypeDigits::new(&column_type, get_type_modifier(field));
     let data_type = match get_array_element(&column_type) {
         Some(_) => "ARRAY".to_owned(),
         None => format_catalog_type(&column_type, -1),
@@ -279,7 +331,7 @@ fn create_column_row(
         ("numeric_precision", precision.into()),
         ("numeric_precision_radix", radix.into()),
         ("numeric_scale", scale.into()),
-        ("datetime_precision", fractional_digits.into()),
+        ("datetime_precision", datetime_precision.into()),
         ("udt_catalog", context.session.get_database().into()),
         ("udt_name", column_type.name().into()),
         ("dtd_identifier", number.to_string().into()),

@@ -7,9 +7,12 @@ use crate::types::{SCALAR_TYPES, format_type, get_array_element, get_type_size};
 use crate::value::Row;
 
 /// The OID and name of the function by which JDBC recognises arrays.
-pub(crate) const ARRAY_INPUT_FUNCTION: (i64, &str) = (750, "array_in");
+const ARRAY_INPUT_FUNCTION: (i64, &str) = (750, "array_in");
 
-/// Added to a type's OID, it gives that of its `typreceive`, by whose name ADBC selects a decoder.
+/// The `typreceive` of all arrays, by whose name Npgsql recognises them.
+const ARRAY_RECEIVE_FUNCTION: (i64, &str) = (2400, "array_recv");
+
+/// Added to a scalar type's OID, it gives that of its `typreceive`, by whose name ADBC selects a decoder.
 const RECEIVE_FUNCTION_OID_OFFSET: i64 = 10_000;
 
 /// Names that are neither a type's own name nor its SQL name.
@@ -42,15 +45,27 @@ pub fn find_type_by_name(name: &str) -> Option<Type> {
 }
 
 pub(crate) fn find_function_name(oid: i64) -> Option<String> {
-    if oid == ARRAY_INPUT_FUNCTION.0 {
-        return Some(ARRAY_INPUT_FUNCTION.1.to_owned());
+    list_functions().find(|function| function.0 == oid).map(|function| function.1)
+}
+
+/// Returns the OID and the name of each function that `pg_type` refers to.
+pub(crate) fn list_functions() -> impl Iterator<Item = (i64, String)> {
+    let receivers = SCALAR_TYPES.into_iter().map(|(scalar, ..)| {
+        let name = scalar.name();
+        let has_underscore = matches!(get_category(&scalar), "D" | "T" | "U") && name != "bytea"
+            || name == "numeric";
+        (get_receiver_oid(&scalar), format!("{name}{}recv", if has_underscore { "_" } else { "" }))
+    });
+    receivers.chain(
+        [ARRAY_INPUT_FUNCTION, ARRAY_RECEIVE_FUNCTION].map(|(oid, name)| (oid, name.to_owned())),
+    )
+}
+
+fn get_receiver_oid(postgres_type: &Type) -> i64 {
+    match get_array_element(postgres_type) {
+        Some(_) => ARRAY_RECEIVE_FUNCTION.0,
+        None => i64::from(postgres_type.oid()) + RECEIVE_FUNCTION_OID_OFFSET,
     }
-    let received_type = find_type_by_oid(oid.checked_sub(RECEIVE_FUNCTION_OID_OFFSET)?)?;
-    let name =
-        if get_array_element(&received_type).is_some() { "array" } else { received_type.name() };
-    let has_underscore = matches!(get_category(&received_type), "D" | "T" | "U") && name != "bytea"
-        || name == "numeric";
-    Some(format!("{name}{}recv", if has_underscore { "_" } else { "" }))
 }
 
 fn find_array_type(element: &Type) -> Option<Type> {
@@ -78,7 +93,7 @@ pub(crate) fn list_type_rows(table: &Definition) -> Vec<Row> {
                 if element.is_some() { "A" } else { get_category(&postgres_type) }.into(),
             ),
             ("typinput", if element.is_some() { ARRAY_INPUT_FUNCTION.0 } else { 0 }.into()),
-            ("typreceive", (i64::from(postgres_type.oid()) + RECEIVE_FUNCTION_OID_OFFSET).into()),
+            ("typreceive", get_receiver_oid(&postgres_type).into()),
             ("typelem", element.map_or(0, |element| element.oid()).into()),
             ("typarray", find_array_type(&postgres_type).map_or(0, |array| array.oid()).into()),
         ])

@@ -141,7 +141,7 @@ pub fn get_list_element(data_type: &DataType) -> Option<&FieldRef> {
 }
 
 /// Returns the precision and scale if `field` is a decimal that PostgreSQL's clients can describe.
-pub(crate) fn get_precision_and_scale(field: &Field) -> Option<(u8, u8)> {
+fn get_precision_and_scale(field: &Field) -> Option<(u8, u8)> {
     match *field.data_type() {
         DataType::Decimal128(precision, scale) | DataType::Decimal256(precision, scale) => {
             Some((precision, scale.try_into().ok()?))
@@ -160,12 +160,50 @@ pub fn format_type(postgres_type: &Type, modifier: i32) -> String {
     if let Some(element) = get_array_element(postgres_type) {
         return format!("{}[]", format_type(&element, modifier));
     }
-    if *postgres_type == Type::NUMERIC && modifier >= MODIFIER_OFFSET {
-        let packed = modifier - MODIFIER_OFFSET;
-        return format!("numeric({},{})", packed >> 16, packed & 0xffff);
+    if *postgres_type == Type::NUMERIC
+        && let Some((precision, scale)) = unpack_modifier(modifier)
+    {
+        return format!("numeric({precision},{scale})");
     }
     let row = SCALAR_TYPES.into_iter().find(|(scalar, ..)| scalar == postgres_type);
     row.map_or(postgres_type.name(), |(.., name)| name).to_owned()
+}
+
+/// What `information_schema` reports of a type and its modifier.
+pub(crate) struct TypeDigits {
+    pub(crate) precision: Option<i64>,
+    pub(crate) radix: Option<i64>,
+    pub(crate) scale: Option<i64>,
+    pub(crate) datetime_precision: Option<i64>,
+}
+
+impl TypeDigits {
+    pub(crate) fn new(postgres_type: &Type, modifier: i32) -> Self {
+        let (precision, radix, scale) = match *postgres_type {
+            Type::INT2 | Type::INT4 | Type::INT8 => {
+                (Some(i64::from(get_type_size(postgres_type)) * 8), Some(2), Some(0))
+            }
+            Type::FLOAT4 => (Some(f32::MANTISSA_DIGITS.into()), Some(2), None),
+            Type::FLOAT8 => (Some(f64::MANTISSA_DIGITS.into()), Some(2), None),
+            Type::NUMERIC => {
+                let (precision, scale) = unpack_modifier(modifier).unzip();
+                (precision, Some(10), scale)
+            }
+            _ => (None, None, None),
+        };
+        let datetime_precision = match *postgres_type {
+            Type::DATE => Some(0),
+            Type::TIME | Type::TIMESTAMP | Type::TIMESTAMPTZ | Type::INTERVAL => Some(6),
+            _ => None,
+        };
+        Self { precision, radix, scale, datetime_precision }
+    }
+}
+
+/// Returns the precision and the scale in the `modifier` of a `numeric`.
+fn unpack_modifier(modifier: i32) -> Option<(i64, i64)> {
+    let packed = i64::from(modifier) - i64::from(MODIFIER_OFFSET);
+    (packed >= 0).then_some((packed >> 16, packed & 0xffff))
 }
 
 /// Returns `pg_attribute.atttypmod`, which packs the precision and scale of a decimal.

@@ -94,6 +94,10 @@ impl SqlType {
             "regproc" | "regprocedure" => Self::OidAlias(ObjectKind::Function),
             "\"char\"" => Self::Char,
             "text" | "name" | "varchar" | "character varying" => Self::Text,
+            "information_schema.cardinal_number" => Self::Integer,
+            "information_schema.character_data"
+            | "information_schema.sql_identifier"
+            | "information_schema.yes_or_no" => Self::Text,
             "int2vector" => Self::SmallInt.to_array(),
             "oidvector" => Self::Oid.to_array(),
             "float4" => Self::Other(DataType::Float32),

@@ -2,6 +2,9 @@
 
 import trino
 
+NUMBERS = "UNNEST(sequence(1, 10000))"
+ENDLESS_QUERY = f"SELECT sum((a + b + c) % 7) FROM {NUMBERS} x(a), {NUMBERS} y(b), {NUMBERS} z(c)"
+
 
 def connect_trino(node: dict, user: str = "analyst", **options) -> trino.dbapi.Connection:
     host, port = node["http"].split(":")

@@ -56,6 +56,11 @@ pub const REMAINDER: Kernel = define_kernel!(
     |[left, right]| Some(left.divide_with_remainder(&right)?.1),
     check_divisor
 );
+/// `a`, which overflows unless its magnitude is below `b`.
+pub const CHECK_MAGNITUDE: Kernel =
+    define_kernel!("pg.numeric_check_magnitude", 2, |[value, bound]| {
+        value.clone().divide_with_remainder(&bound)?.0.is_zero().then_some(value)
+    });
 /// `gcd(a, b)`.
 pub const GCD: Kernel = define_kernel!("pg.numeric_gcd", 2, |operands| compute_gcd(operands));
 /// `lcm(a, b)`.

@@ -26,8 +26,9 @@ use shoal_core::ErrorKind;
 pub(crate) use self::aggregates::create_aggregates;
 pub use self::aggregates::{AGGREGATE_PREFIX, VARIANCE_FROM_SUMS};
 pub use self::arithmetic::{
-    ABSOLUTE_VALUE, ADD, CEILING, CONVERT, DIVIDE, DIVIDE_TO_INTEGER, FLOOR, FROM_FIXED, GCD, LCM,
-    MULTIPLY, NEGATE, REMAINDER, ROUND, SIGN, SUBTRACT, TRUNCATE, WIDTH_BUCKET,
+    ABSOLUTE_VALUE, ADD, CEILING, CHECK_MAGNITUDE, CONVERT, DIVIDE, DIVIDE_TO_INTEGER, FLOOR,
+    FROM_FIXED, GCD, LCM, MULTIPLY, NEGATE, REMAINDER, ROUND, SIGN, SUBTRACT, TRUNCATE,
+    WIDTH_BUCKET,
 };
 pub use self::conversions::{
     FROM_FLOAT, FROM_TEXT, TO_FLOAT, TO_TEXT, format_values, narrow_constant, parse_constant,
@@ -79,6 +80,7 @@ pub(crate) const KERNELS: &[Kernel] = &[
     ABSOLUTE_VALUE,
     ADD,
     CEILING,
+    CHECK_MAGNITUDE,
     CONVERT,
     DIVIDE,
     DIVIDE_TO_INTEGER,

@@ -5,7 +5,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 use shoal_core::Result;
-use shoal_sql::names::fold_object_name;
+use shoal_sql::names::{fold_identifier, fold_object_name};
 
 use super::aggregates::AGGREGATES;
 use super::expressions::{pack_columns, pack_row};
@@ -21,6 +21,11 @@ impl Compiler {
         let arguments = match &function.args {
             FunctionArguments::Subquery(query) if name == "array" => {
                 return self.compile_array_subquery(query).map(Some);
+            }
+            FunctionArguments::List(list)
+                if let Some(parts) = find_true_type_column(&name, &list.args) =>
+            {
+                return self.resolve_column(&parts).map(Some);
             }
             FunctionArguments::List(list) => list_arguments(&list.args)?,
             _ => return Ok(None),
@@ -131,6 +136,26 @@ impl Compiler {
             _ => return Ok(None),
         }))
     }
+}
+
+/// Returns the column that `_pg_truetypid(a.*, t.*)` or `_pg_truetypmod(a.*, t.*)` equals, since no
+/// type is a domain.
+fn find_true_type_column(name: &str, arguments: &[FunctionArg]) -> Option<[String; 2]> {
+    let column = match name {
+        "_pg_truetypid" => "atttypid",
+        "_pg_truetypmod" => "atttypmod",
+        _ => return None,
+    };
+    let table = match arguments {
+        [FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table)), _] => {
+            fold_object_name(table).pop()?
+        }
+        [FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Identifier(table))), _] => {
+            fold_identifier(table)
+        }
+        _ => return None,
+    };
+    Some([table, column.to_owned()])
 }
 
 /// The `*` of `count(*)` is no argument.

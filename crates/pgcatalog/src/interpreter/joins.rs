@@ -12,7 +12,7 @@ use itertools::Itertools;
 use shoal_core::Result;
 
 use super::scope::SlotSet;
-use super::{Evaluator, Expression, Frame, Rows, evaluate_all};
+use super::{Evaluator, Expression, ExpressionKind, Frame, Rows, evaluate_all};
 use crate::context::Context;
 use crate::tables::ColumnTable;
 use crate::value::{Row, Value};
@@ -163,11 +163,20 @@ impl JoinPlan {
             let provided_slots = input.get_provided_slots();
             let operation = match input {
                 Input::Outer(inner) => Operation::OuterJoin(Self::new(inner, level, bound_slots)),
-                Input::Source { slot, source, .. } => {
+                Input::Source { slot, mut source, .. } => {
                     let keys =
                         block.conditions.iter().filter_map(|it| it.find_key(slot, bound_slots));
                     let keys = keys.map(|(a, b)| (a.expression.clone(), b.expression.clone()));
-                    let (columns, probes) = keys.unzip();
+                    let (columns, probes): (Vec<_>, Vec<_>) = keys.unzip();
+                    // Drivers ask for the comments of tables in this way, which needs no schema.
+                    if let Source::Columns { table, .. } = &source
+                        && columns.iter().zip(&probes).any(|(column, probe)| {
+                            matches!(&column.kind, ExpressionKind::Column(it) if table.is_number_column(it.index))
+                                && matches!(probe.kind, ExpressionKind::Constant(Value::Integer(0)))
+                        })
+                    {
+                        source = Source::Empty;
+                    }
                     Operation::Join {
                         slot,
                         source,

@@ -6,7 +6,7 @@ use datafusion::logical_expr::lit;
 use datafusion::sql::sqlparser::ast::{
     self, ArrayElemTypeDef, CharacterLength, ExactNumberInfo, TimezoneInfo,
 };
-use shoal_functions::characters;
+use shoal_functions::{bits, characters, datetime};
 
 use super::arrays::map_elements;
 use super::numeric::NUMERIC;
@@ -17,6 +17,9 @@ use super::{
 };
 
 const MAX_NAME_BYTES: u64 = 63;
+const MAX_NUMERIC_PRECISION: u64 = 1000;
+const MAX_TIME_PRECISION: u64 = 6;
+const MAX_BIT_COUNT: u64 = 64;
 
 impl Typer {
     /// Binds `CAST(value AS name)`, or `TRY_CAST` if `is_try`.
@@ -44,7 +47,31 @@ impl Typer {
         self.apply_length(value.with_modifier(Modifier::None), name)
     }
 
-    /// Cuts `value` to the length that the text type `name` has.
+    /// Binds `value::bit(length)::name`, the only use of a bit string that needs no type of its own.
+    pub(crate) fn bind_cast_through_bits(
+        &self,
+        value: Bound,
+        length: u64,
+        name: &ast::DataType,
+    ) -> Result<Bound> {
+        let target = self.resolve_type_name(name)?;
+        if !(1..=MAX_BIT_COUNT).contains(&length)
+            || !matches!(target, DataType::Int32 | DataType::Int64 | TEXT)
+        {
+            return Err(create_unsupported_error(format!("a cast from bit({length}) to {name}")));
+        }
+        let (kernel, operand) = match value.get_kind() {
+            Kind::Integer => (bits::FROM_INTEGER, self.convert(value, &DataType::Int64)?),
+            _ => (bits::FROM_TEXT, self.expect_text("a cast to bit", value)?),
+        };
+        let text = call_kernel(kernel, [operand, lit(length as i32)], &TEXT)?;
+        match target {
+            TEXT => self.apply_length(text, name),
+            _ => call_kernel(bits::TO_INTEGER, [text.expr], &target),
+        }
+    }
+
+    /// Cuts or rounds `value` to the length or the precision of `name`, which its Arrow type lacks.
     fn apply_length(&self, value: Bound, name: &ast::DataType) -> Result<Bound> {
         use ast::DataType as Name;
         let truncate = |kernel, value: Bound, length: u64| {
@@ -73,6 +100,21 @@ impl Typer {
                 } else {
                     text.with_modifier(Modifier::Padded(length))
                 })
+            }
+            &(Name::Time(Some(precision @ ..MAX_TIME_PRECISION), _)
+            | Name::Timestamp(Some(precision @ ..MAX_TIME_PRECISION), _)) => {
+                let unit_micros = lit(10_i64.pow((MAX_TIME_PRECISION - precision) as u32));
+                call_kernel(
+                    datetime::ROUND_FRACTION,
+                    [value.expr, unit_micros],
+                    &value.sql_type.data_type,
+                )
+            }
+            Name::Numeric(digits) | Name::Decimal(digits) | Name::Dec(digits)
+                if let Some((precision, scale)) = get_precision_and_scale(digits)
+                    && precision > DECIMAL128_MAX_PRECISION.into() =>
+            {
+                self.apply_wide_precision(value, precision, scale)
             }
             Name::Custom(name, _) if fold_type_name(name) == "name" => {
                 truncate(characters::TRUNCATE_BYTES, value, MAX_NAME_BYTES)
@@ -103,15 +145,15 @@ impl Typer {
             | Name::DoublePrecision
             | Name::Double(ExactNumberInfo::None) => DataType::Float64,
             Name::Numeric(digits) | Name::Decimal(digits) | Name::Dec(digits) => {
-                let (precision, scale) = match *digits {
-                    ExactNumberInfo::None => return Ok(NUMERIC),
-                    ExactNumberInfo::Precision(precision) => (precision, 0),
-                    ExactNumberInfo::PrecisionAndScale(precision, scale) => (precision, scale),
+                let Some((precision, scale)) = get_precision_and_scale(digits) else {
+                    return Ok(NUMERIC);
                 };
-                if !(1..=DECIMAL128_MAX_PRECISION.into()).contains(&precision)
+                if !(1..=MAX_NUMERIC_PRECISION).contains(&precision)
                     || !(0..=precision as i64).contains(&scale)
                 {
                     return Err(create_error());
+                } else if precision > DECIMAL128_MAX_PRECISION.into() {
+                    return Ok(NUMERIC);
                 }
                 DataType::Decimal128(precision as u8, scale as i8)
             }
@@ -127,9 +169,9 @@ impl Typer {
             Name::JSON => JSON,
             Name::JSONB => JSONB,
             Name::Date => DataType::Date32,
-            Name::Time(None | Some(6), TimezoneInfo::None | WithoutTimeZone) => TIME,
-            Name::Timestamp(None | Some(6), TimezoneInfo::None | WithoutTimeZone) => TIMESTAMP,
-            Name::Timestamp(None | Some(6), _) => create_timestamptz_type(),
+            Name::Time(_, TimezoneInfo::None | WithoutTimeZone) => TIME,
+            Name::Timestamp(_, TimezoneInfo::None | WithoutTimeZone) => TIMESTAMP,
+            Name::Timestamp(..) => create_timestamptz_type(),
             Name::Interval { fields: None, precision: None } => INTERVAL,
             Name::Custom(name, modifiers) if modifiers.is_empty() => match fold_type_name(name)
                 .as_str()
@@ -158,6 +200,14 @@ pub(crate) fn get_element_name(name: &ast::DataType) -> Option<&ast::DataType> {
             ArrayElemTypeDef::SquareBracket(name, _) | ArrayElemTypeDef::AngleBracket(name),
         ) => Some(name),
         _ => None,
+    }
+}
+
+fn get_precision_and_scale(digits: &ExactNumberInfo) -> Option<(u64, i64)> {
+    match *digits {
+        ExactNumberInfo::None => None,
+        ExactNumberInfo::Precision(precision) => Some((precision, 0)),
+        ExactNumberInfo::PrecisionAndScale(precision, scale) => Some((precision, scale)),
     }
 }
 

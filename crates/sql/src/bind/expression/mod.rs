@@ -222,6 +222,16 @@ impl Binder<'_> {
         name: &ast::DataType,
         is_try: bool,
     ) -> Result<Bound> {
+        let mut inner = operand;
+        while let Syntax::Nested(nested) = inner {
+            inner = nested;
+        }
+        if let Syntax::Cast { expr, data_type: ast::DataType::Bit(length), .. } = inner
+            && !is_try
+        {
+            let value = self.bind_expr(expr)?;
+            return self.typer.bind_cast_through_bits(value, length.unwrap_or(1), name);
+        }
         let value = match (operand, get_element_name(name)) {
             // Each element is cast on its own, and not first to the type that all have in common.
             (Syntax::Array(array), Some(element_name)) if !is_try => {

@@ -95,6 +95,29 @@ impl Typer {
     }
 
     /// The result has exactly `scale` fractional digits.
+    /// Binds the cast of a number to a `numeric` whose `precision` no `Decimal128` has.
+    pub(crate) fn apply_wide_precision(
+        &self,
+        value: Bound,
+        precision: u64,
+        scale: i64,
+    ) -> Result<Bound> {
+        let scale_literal = Bound::from_value((scale as i32).into());
+        let value = self.bind_rounding(decimals::ROUND, &value, &scale_literal)?;
+        let digit_count = precision - scale as u64;
+        // A bound that is no `numeric` exceeds every value.
+        match self.bind_numeric_literal(&format!("1e{digit_count}")) {
+            Ok(bound)
+                if u64::from(DigitLimits::from_type(&value.sql_type).integer_digits)
+                    > digit_count =>
+            {
+                let sql_type = value.sql_type.clone();
+                self.call_numeric_kernel(decimals::CHECK_MAGNITUDE, vec![value, bound], sql_type)
+            }
+            _ => Ok(value),
+        }
+    }
+
     fn bind_rounding(&self, kernel: Kernel, value: &Bound, scale: &Bound) -> Result<Bound> {
         let value = self.convert_to_decimal(value.clone())?;
         let scale = self.convert_operand(scale.clone(), DataType::Int32)?;
