@@ -9,6 +9,8 @@ pub(crate) mod guards;
 mod pattern_tests;
 pub(crate) mod plans;
 pub(crate) mod rules;
+mod scalar_joins;
+mod shared_ctes;
 mod unnesting;
 mod volatility;
 

@@ -46,6 +46,8 @@ use super::guards::projection_pushdown::GuardedProjectionPushdown;
 use super::guards::sanity_check::WrapPlan;
 use super::guards::sorts::PlaceSorts;
 use super::pattern_tests::BoundPatternTests;
+use super::scalar_joins::ConvertScalarJoins;
+use super::shared_ctes::FilterSharedCtes;
 use super::volatility::ProjectVolatileCalls;
 
 type LogicalRule = Arc<dyn OptimizerRule + Send + Sync>;
@@ -85,8 +87,10 @@ pub(crate) fn create_logical_rules() -> Vec<LogicalRule> {
         Arc::new(PropagateEmptyRelation::new()),
         Arc::new(FilterNullJoinKeys::default()),
         Arc::new(GuardedEliminateOuterJoin),
+        Arc::new(ConvertScalarJoins),
         Arc::new(GuardedPushDownLimit),
         Arc::new(GuardedPushDownFilter),
+        Arc::new(FilterSharedCtes),
         Arc::new(PullUpCrossJoins),
         Arc::new(SplitUnmatchedFullJoins),
         Arc::new(EliminateAggregateDistinct::new()),
