@@ -52,7 +52,7 @@ pub(crate) struct JoinParts<'a> {
     pub(crate) keys: &'a [(PhysicalExprRef, PhysicalExprRef)],
     pub(crate) matches_nulls: bool,
     pub(crate) filter: Option<&'a JoinFilter>,
-    projection: Option<&'a [usize]>,
+    pub(crate) projection: Option<&'a [usize]>,
 }
 
 impl<'a> JoinParts<'a> {

@@ -19,6 +19,7 @@ use datafusion::physical_expr::{PhysicalExprRef, split_conjunction};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::materialized_cte::{MaterializedCteExec, MaterializedCteScanExec};
 use datafusion::physical_plan::statistics::{StatisticsArgs, StatisticsContext};
 use datafusion::physical_plan::unnest::UnnestExec;
 use itertools::Itertools;
@@ -59,8 +60,21 @@ pub(crate) fn estimate_scanned_bytes(plan: &PlanRef) -> u64 {
 pub(crate) struct Estimator {
     /// Holding the operator keeps its address from being reused.
     estimates: RefCell<FxHashMap<*const (), (PlanRef, Estimate)>>,
-    /// Whether every row is assumed to pass every filter.
-    ignores_filters: bool,
+    /// The body of each materialised `WITH` query, by its ID.
+    cte_bodies: Rc<FxHashMap<u64, PlanRef>>,
+    filter_model: FilterModel,
+}
+
+/// How many rows a filter is assumed to keep.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum FilterModel {
+    /// All.
+    Ignored,
+    /// As many as a frequent value has.
+    #[default]
+    Cautious,
+    /// Like `Cautious`, but one of many IDs is assumed to be of middling frequency.
+    Typical,
 }
 
 #[derive(Clone)]
@@ -81,13 +95,29 @@ struct Domain {
 }
 
 impl Estimator {
+    /// Creates an estimator for `plan` and its parts.
+    pub(crate) fn new(plan: &PlanRef) -> Self {
+        let ctes = list_operators(plan).filter_map(|it| it.downcast_ref::<MaterializedCteExec>());
+        let cte_bodies = ctes.map(|cte| (cte.buffer().id(), Arc::clone(cte.body()))).collect();
+        Self { cte_bodies: Rc::new(cte_bodies), ..Self::default() }
+    }
+
+    fn with_filter_model(&self, filter_model: FilterModel) -> Self {
+        Self { cte_bodies: Rc::clone(&self.cte_bodies), filter_model, ..Self::default() }
+    }
+
+    /// Like [`Self::estimate_typical_bytes`], for a tenant or an ID that is not among the most frequent.
+    pub(crate) fn estimate_selective_bytes(&self, plan: &PlanRef) -> u64 {
+        self.with_filter_model(FilterModel::Typical).estimate_typical_bytes(plan)
+    }
+
     pub(crate) fn estimate_rows(&self, plan: &PlanRef) -> f64 {
         self.estimate(plan).row_count
     }
 
     /// Returns the rows of `plan` if its filters drop none.
-    pub(crate) fn bound_rows(plan: &PlanRef) -> f64 {
-        Self { ignores_filters: true, ..Self::default() }.estimate_rows(plan)
+    pub(crate) fn bound_rows(&self, plan: &PlanRef) -> f64 {
+        self.with_filter_model(FilterModel::Ignored).estimate_rows(plan)
     }
 
     /// Corrects the estimate of `plan` by a measurement.
@@ -202,6 +232,13 @@ impl Estimator {
 
     /// Returns the rows of `plan` before its limit, and the domains of its first columns.
     fn estimate_operator(&self, plan: &PlanRef) -> (f64, Vec<Domain>) {
+        let source = match plan.downcast_ref::<MaterializedCteScanExec>() {
+            Some(scan) => self.cte_bodies.get(&scan.id()),
+            None => plan.children().pop().filter(|_| plan.is::<MaterializedCteExec>()),
+        };
+        if let Some(source) = source.map(|source| self.estimate(source)) {
+            return (source.row_count, source.columns.to_vec());
+        }
         let inputs = plan.children().into_iter().map(|child| self.estimate(child)).collect_vec();
         let Some(input) = inputs.first() else { return estimate_leaf(plan) };
         if let Some(join) = Join::from_plan(plan) {
@@ -212,9 +249,9 @@ impl Estimator {
             (self.estimate_join_rows(&join), columns)
         } else if let Some(outputs) = list_output_expressions(plan) {
             let share = match plan.downcast_ref::<FilterExec>() {
-                _ if self.ignores_filters => 1.0,
+                _ if self.filter_model == FilterModel::Ignored => 1.0,
                 Some(filter) if filter.input().is::<AggregateExec>() => HAVING_SHARE,
-                Some(filter) => input.estimate_share(filter.predicate()),
+                Some(filter) => input.estimate_share(filter.predicate(), self.filter_model),
                 None => 1.0,
             };
             (share * input.row_count, outputs.iter().map(|it| input.find_domain(it)).collect())
@@ -277,14 +314,14 @@ impl Estimate {
 
     /// Returns the share of rows that pass `predicate`. Conditions are often correlated, so each
     /// counts half as much as the next more selective one.
-    fn estimate_share(&self, predicate: &PhysicalExprRef) -> f64 {
+    fn estimate_share(&self, predicate: &PhysicalExprRef, model: FilterModel) -> f64 {
         let (mut shares, mut time_shares) = (Vec::new(), FxHashMap::default());
         for condition in split_conjunction(predicate) {
             match self.estimate_time_cut(condition) {
                 Some((column, dropped_share)) => {
                     *time_shares.entry(column).or_insert(1.0) -= dropped_share
                 }
-                None => shares.push(self.estimate_condition(condition)),
+                None => shares.push(self.estimate_condition(condition, model)),
             }
         }
         // The bounds of a time may be a placeholder, such as the year 9999.
@@ -295,13 +332,22 @@ impl Estimate {
             .rfold(1.0, |rest: f64, share| share * rest.sqrt())
     }
 
-    fn estimate_condition(&self, condition: &PhysicalExprRef) -> f64 {
+    fn estimate_condition(&self, condition: &PhysicalExprRef, model: FilterModel) -> f64 {
         let binary = condition.downcast_ref::<BinaryExpr>();
         let share = match binary.map(|it| (it.left(), it.op(), it.right())) {
-            Some((_, Operator::Eq, _)) => EQUALITY_SHARE,
-            Some((left, Operator::Or, right)) => {
-                run_with_stack(|| self.estimate_share(left) + self.estimate_share(right))
+            // The geometric mean of a frequent value's share and of the mean share.
+            Some((left, Operator::Eq, right))
+                if model == FilterModel::Typical
+                    && right.is::<Literal>()
+                    && let Domain { max_value_count, bounds: Some(_), .. } =
+                        self.find_domain(left) =>
+            {
+                (EQUALITY_SHARE / max_value_count).sqrt().min(EQUALITY_SHARE)
             }
+            Some((_, Operator::Eq, _)) => EQUALITY_SHARE,
+            Some((left, Operator::Or, right)) => run_with_stack(|| {
+                self.estimate_share(left, model) + self.estimate_share(right, model)
+            }),
             _ if condition.downcast_ref::<LikeExpr>().is_some_and(|it| !it.negated()) => {
                 EQUALITY_SHARE
             }

@@ -47,7 +47,7 @@ pub use ordering::{has_order, hide_untrusted_claims};
 pub use reuse::{CacheableScan, IndexedResults, ReusedResults};
 pub use scan_size::check_scan_size;
 pub use skew::{HotKeyCounters, Percentile, SelectPercentiles};
-pub use split::{PercentileReaders, get_builtin, list_columns};
+pub use split::{PercentileReaders, ScanFilter, get_builtin, list_columns};
 pub use stages::StagedPlan;
 
 /// A shared plan node.

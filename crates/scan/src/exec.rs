@@ -12,7 +12,7 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DataFusionError, Statistics};
 use datafusion::error::Result as DataFusionResult;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
+use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr, conjunction_opt};
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, SchedulingType};
 use datafusion::physical_plan::statistics::StatisticsArgs;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
@@ -26,7 +26,9 @@ use shoal_core::TestSwitch;
 use crate::loader::{Loader, SharedScan};
 use crate::stream::{create_batch_stream, create_segment_stream};
 use crate::value_lookup::ValueCondition;
-use crate::{ReadCounter, ScanContext, ScanSpec, Segment, SortBound, Split};
+use crate::{
+    Constant, ReadCounter, ScanContext, ScanSpec, Segment, SortBound, Split, get_field_id,
+};
 
 /// The assumed decoded size of a string or binary value.
 const VARIABLE_WIDTH_BYTES: u64 = 24;
@@ -174,6 +176,29 @@ impl TableScanExec {
             Some(condition) => self.with_shared_scan(scan.with_value_condition(condition)),
             None => self.clone(),
         }
+    }
+
+    /// Like [`Self::with_key_values`], for the rows that fail one of `conditions`.
+    pub fn with_conditions(&self, conditions: Vec<Arc<dyn PhysicalExpr>>) -> Self {
+        match conjunction_opt(conditions) {
+            Some(it) => self.with_shared_scan(self.get_shared_scan().with_condition(it)),
+            None => self.clone(),
+        }
+    }
+
+    /// Returns whether the partition values of `split` are within the ranges of the predicate.
+    pub fn may_match_partition(&self, split: &Split) -> bool {
+        self.get_shared_scan().get_predicate_ranges().iter().all(|range| {
+            let field = self.get_spec().schema.field(range.column_index);
+            let is_comparable =
+                field.data_type().is_integer() || *field.data_type() == DataType::Date32;
+            match split.constants.iter().find(|(id, _)| Some(*id) == get_field_id(field)) {
+                Some(&(_, Constant::Integer(value))) if is_comparable => {
+                    range.bounds.contains(&value.into())
+                }
+                _ => true,
+            }
+        })
     }
 
     /// Returns the key of the scan's fragment, if [`Self::plan_reuse`] found that it recurs.

@@ -74,6 +74,16 @@ impl SharedScan {
         Self { ranges: self.ranges.clone(), value_conditions: conditions.into(), ..scan }
     }
 
+    /// Returns a scan that may also skip the rows that fail `condition`.
+    pub(crate) fn with_condition(&self, condition: PhysicalExprRef) -> Self {
+        let mut conditions = ValueCondition::parse_predicate(&condition, &self.spec);
+        conditions.extend_from_slice(self.get_value_conditions());
+        conditions.sort_by_key(ValueCondition::count_keys);
+        let predicate = conjunction_opt(self.predicate.iter().cloned().chain([condition]));
+        let scan = Self::new(self.spec.clone(), predicate);
+        Self { ranges: self.ranges.clone(), value_conditions: conditions.into(), ..scan }
+    }
+
     /// Returns the conditions in ascending order of their key counts.
     pub(crate) fn get_value_conditions(&self) -> &[ValueCondition] {
         self.value_conditions.get_or_init(|| {

@@ -4,6 +4,7 @@ pub(crate) mod pipeline;
 pub(crate) mod planning;
 pub(crate) mod resources;
 pub(crate) mod reuse;
+mod scan_filters;
 pub(crate) mod stage;
 #[cfg(feature = "stragglers")]
 pub(crate) mod stragglers;
@@ -30,7 +31,6 @@ use shoal_planner::{
     BucketRule, Exchange, Fragment, PlanRef, RowSource, TaskDescriptor, is_deterministic,
 };
 use shoal_scan::{ReadCounter, Split, TableScanExec, declare_ranges, narrow_struct_columns};
-use tokio::sync::OnceCell;
 
 use crate::attempt::pipeline::{Pipeline, Source, run_pipelines};
 use crate::attempt::resources::AttemptResources;
@@ -144,14 +144,14 @@ impl Attempt<'_> {
         let Self { executor, query, share, assignment, input_reservation } = self;
         let stage_key = (assignment.stage, assignment.fingerprint);
         let shared = query.open_stage(stage_key);
-        let PreparedStage { fragment, template, attempts } =
-            shared.get_or_try_init(|| self.decode_stage()).await?;
-        let tasks: Vec<_> =
+        let stage = shared.get_or_try_init(|| self.decode_stage()).await?;
+        let PreparedStage { fragment, template, attempts, .. } = stage;
+        let mut tasks: Vec<_> =
             assignment.descriptors.iter().map(|it| TaskDescriptor::decode(it)).try_collect()?;
+        let leaves = self.restrict_leaves(stage, &mut tasks).await?;
         let mut reuse = AttemptReuse::new(executor, assignment, &tasks);
         let read_counter = ReadCounter::default();
-        let leaves =
-            assign_splits(list_leaves(&fragment.plan, LeafScope::Attempt), tasks, &read_counter);
+        let leaves = assign_splits(leaves, tasks, &read_counter);
         let memory = &executor.store.memory;
         let mut phase = query.memory.account.enter_phase(AttemptPhase::AwaitingMemory);
         let _permit = memory
@@ -221,7 +221,39 @@ impl Attempt<'_> {
     async fn decode_stage(&self) -> Result<PreparedStage> {
         let mut fragment = Fragment::decode(&self.assignment.fragment, &self.executor.context)?;
         fragment.plan = declare_ranges(narrow_struct_columns(fragment.plan)?)?;
-        Ok(PreparedStage { fragment, template: OnceCell::new(), attempts: Default::default() })
+        let (template, restricted_scan, attempts) = Default::default();
+        Ok(PreparedStage { fragment, template, restricted_scan, attempts })
+    }
+
+    /// Returns the leaves that read the inputs of `tasks`. If the small build side of a join restricts
+    /// their scan, it removes the splits that cannot match.
+    async fn restrict_leaves(
+        &self,
+        stage: &PreparedStage,
+        tasks: &mut [TaskDescriptor],
+    ) -> Result<Vec<PlanRef>> {
+        let plan = &stage.fragment.plan;
+        let leaves = list_leaves(plan, LeafScope::Attempt);
+        let filters = scan_filters::list_filters(plan, &leaves, self.assignment, tasks);
+        let scan = leaves.first().and_then(|leaf| leaf.downcast_ref::<TableScanExec>());
+        let Some(scan) = scan.filter(|_| !filters.is_empty()) else { return Ok(leaves) };
+        let _phase = self.query.memory.account.enter_phase(AttemptPhase::LoadingInput);
+        let template =
+            stage.template.get_or_try_init(|| self.load_template(&stage.fragment)).await?;
+        let restrict = || {
+            scan_filters::restrict_scan(
+                scan.clone(),
+                &filters,
+                plan,
+                &template.leaves,
+                &self.executor.context,
+            )
+        };
+        let scan = stage.restricted_scan.get_or_init(restrict).await;
+        tasks
+            .iter_mut()
+            .for_each(|task| task.splits.retain(|split| scan.may_match_partition(split)));
+        Ok(vec![Arc::new(scan.clone())])
     }
 
     /// A scan holds compressed columns and a few decoded batches, and unless it aggregates them,

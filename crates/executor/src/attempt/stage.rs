@@ -29,6 +29,7 @@ use crate::operators::aggregate::HashAggregate;
 use crate::operators::fused::FusedStage;
 use crate::operators::join::SpillingJoin;
 use crate::operators::pacing::{BatchSizes, remove_pacing};
+use crate::operators::range_join::RangeJoin;
 use crate::operators::shared_join::SharedBuilds;
 use crate::operators::sorted_percentiles::{SortedCells, SortedPercentiles, find_percentiles};
 use crate::window::PartitionedWindow;
@@ -71,12 +72,15 @@ pub(crate) fn list_leaves(plan: &PlanRef, scope: LeafScope) -> Vec<PlanRef> {
 pub(crate) struct PreparedStage {
     pub(crate) fragment: Fragment,
     pub(crate) template: OnceCell<Template>,
+    /// The scan of the tasks, with the conditions that the small build sides of `template` imply.
+    pub(crate) restricted_scan: OnceCell<TableScanExec>,
     pub(crate) attempts: WakeGroup,
 }
 
 /// A fragment's plan, with its leaves of [`LeafScope::Stage`] loaded.
 pub(crate) struct Template {
     plan: PlanRef,
+    pub(crate) leaves: Vec<PlanRef>,
     fused: Option<Arc<FusedStage>>,
     shared_builds: SharedBuilds,
     _broadcast_reservation: MemoryReservation,
@@ -93,13 +97,13 @@ impl Template {
         let plan =
             if TestSwitch::CheckClaims.is_enabled() { &add_claim_checks(plan)? } else { plan };
         let paced = batch_sizes.pace_plan(plan)?;
-        let loaded = copy_plan(&paced, LeafScope::Stage, None, &mut leaves.into_iter())?;
+        let loaded = copy_plan(&paced, LeafScope::Stage, None, &mut leaves.iter().cloned())?;
         let shared_builds = SharedBuilds::default();
         let builds =
             shoal_planner::is_reducing(plan).then(|| copy_fusible_builds(&loaded, &shared_builds));
         let fused =
             builds.transpose()?.flatten().map(|builds| FusedStage::new(Arc::clone(plan), builds));
-        Ok(Self { plan: loaded, fused, shared_builds, _broadcast_reservation: reservation })
+        Ok(Self { plan: loaded, leaves, fused, shared_builds, _broadcast_reservation: reservation })
     }
 
     /// `leaves` are the loaded forms of the leaves that have [`LeafScope::Attempt`].
@@ -182,7 +186,8 @@ fn copy_plan(
     match scope {
         LeafScope::Attempt if let Some(window) = FrameWindow::replace_window(&copy) => Ok(window),
         LeafScope::Attempt => {
-            bound_window(SpillingJoin::wrap_join(HashAggregate::wrap_aggregate(copy))?)
+            let copy = RangeJoin::wrap_join(HashAggregate::wrap_aggregate(copy));
+            bound_window(SpillingJoin::wrap_join(copy)?)
         }
         LeafScope::Stage => Ok(copy),
     }

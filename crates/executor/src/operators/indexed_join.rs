@@ -101,7 +101,10 @@ async fn join_splits(
     scan: TableScanExec,
     context: Arc<TaskContext>,
 ) -> Result<BatchStream> {
-    let Some(batches) = stage.run(&scan, &ScanContext::find(&context)?, &context).await? else {
+    let scan_context = ScanContext::find(&context)?;
+    let batches = stage.run(&scan, &scan_context, &context).await?;
+    scan_context.record_reduction(batches.is_some());
+    let Some(batches) = batches else {
         return Ok(replace_last_leaf(&fallback, Arc::new(scan))?.execute(0, context)?.boxed());
     };
     let batch_size = context.session_config().batch_size();

@@ -7,6 +7,7 @@ pub(crate) mod indexed_join;
 pub(crate) mod join;
 pub(crate) mod pacing;
 pub(crate) mod preemptible;
+pub(crate) mod range_join;
 pub(crate) mod shared_join;
 pub(crate) mod sorted_percentiles;
 pub(crate) mod spill_files;

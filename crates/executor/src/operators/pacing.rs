@@ -35,7 +35,7 @@ use crate::batches::measure_batch;
 use crate::batches::row_width::{measure_largest_unnested_row, measure_widest_row};
 use crate::batches::view_buffers::prune_buffers;
 use crate::memory::check_allocation;
-use crate::operators::preemptible::make_preemptible;
+use crate::operators::preemptible::{make_preemptible, restore_join_condition};
 use crate::pool::get_compute_time;
 use crate::pool::steps::StepSize;
 use crate::pool::yielding::yield_between_batches;
@@ -114,14 +114,18 @@ pub(crate) fn is_pacing(plan: &PlanRef) -> bool {
     plan.is::<OperatorExec<Pace>>()
 }
 
-/// Returns `plan` without its [`Pace`]s.
+/// Returns `plan` without its [`Pace`]s and the preemption points of its joins.
 pub(crate) fn remove_pacing(plan: &PlanRef) -> Result<PlanRef> {
     let mut children =
         plan.children().into_iter().map(remove_pacing).collect::<Result<Vec<_>>>()?;
     if children.is_empty() {
         return Ok(Arc::clone(plan));
     }
-    if is_pacing(plan) { Ok(children.remove(0)) } else { replace_children(plan, children) }
+    if is_pacing(plan) {
+        Ok(children.remove(0))
+    } else {
+        restore_join_condition(replace_children(plan, children)?)
+    }
 }
 
 /// Returns whether `plan` is a projection that computes values of unbounded size.

@@ -36,16 +36,7 @@ const MAX_UNCHECKED_RESULT_BYTES: usize = 256;
 
 /// Returns `plan`, or an equivalent operator with preemption points if it needs any.
 pub(crate) fn make_preemptible(plan: PlanRef) -> Result<PlanRef> {
-    if let Some(join) = plan.downcast_ref::<HashJoinExec>()
-        && let Some(filter) = join.filter()
-    {
-        join.builder().with_filter(Some(wrap_filter(filter))).build_exec()
-    } else if let Some(join) = plan.downcast_ref::<NestedLoopJoinExec>()
-        && let Some(filter) = join.filter()
-    {
-        let builder = NestedLoopJoinExecBuilder::from(join);
-        Ok(Arc::new(builder.with_filter(Some(wrap_filter(filter))).build()?))
-    } else if let Some(window) = plan.downcast_ref::<WindowAggExec>() {
+    if let Some(window) = plan.downcast_ref::<WindowAggExec>() {
         let functions = wrap_window_functions(window.window_expr(), &window.input().schema())?;
         Ok(Arc::new(WindowAggExec::try_new(functions, Arc::clone(window.input()), false)?))
     } else if let Some(window) = plan.downcast_ref::<BoundedWindowAggExec>() {
@@ -53,14 +44,38 @@ pub(crate) fn make_preemptible(plan: PlanRef) -> Result<PlanRef> {
         let (input, mode) = (Arc::clone(window.input()), window.input_order_mode.clone());
         Ok(Arc::new(BoundedWindowAggExec::try_new(functions, input, mode, false)?))
     } else {
-        Ok(plan)
+        replace_condition(plan, |it| {
+            Arc::new(SteppedCondition { inner: Arc::clone(it.expression()) })
+        })
     }
 }
 
-fn wrap_filter(filter: &JoinFilter) -> JoinFilter {
-    let condition = SteppedCondition { inner: Arc::clone(filter.expression()) };
-    let (columns, schema) = (filter.column_indices().to_vec(), Arc::clone(filter.schema()));
-    JoinFilter::new(Arc::new(condition), columns, schema)
+/// If `plan` is a join, undoes [`make_preemptible`], so that its condition can be compiled.
+pub(crate) fn restore_join_condition(plan: PlanRef) -> Result<PlanRef> {
+    replace_condition(plan, |filter| Arc::clone(get_original_condition(filter)))
+}
+
+pub(crate) fn get_original_condition(filter: &JoinFilter) -> &PhysicalExprRef {
+    let stepped = filter.expression().downcast_ref::<SteppedCondition>();
+    stepped.map_or(filter.expression(), |stepped| &stepped.inner)
+}
+
+fn replace_condition(plan: PlanRef, create: fn(&JoinFilter) -> PhysicalExprRef) -> Result<PlanRef> {
+    let replace = |filter: &JoinFilter| {
+        let (columns, schema) = (filter.column_indices().to_vec(), Arc::clone(filter.schema()));
+        Some(JoinFilter::new(create(filter), columns, schema))
+    };
+    if let Some(join) = plan.downcast_ref::<HashJoinExec>()
+        && let Some(filter) = join.filter()
+    {
+        join.builder().with_filter(replace(filter)).build_exec()
+    } else if let Some(join) = plan.downcast_ref::<NestedLoopJoinExec>()
+        && let Some(filter) = join.filter()
+    {
+        Ok(Arc::new(NestedLoopJoinExecBuilder::from(join).with_filter(replace(filter)).build()?))
+    } else {
+        Ok(plan)
+    }
 }
 
 /// Evaluates `inner` in steps of a few milliseconds, with a preemption point before each.

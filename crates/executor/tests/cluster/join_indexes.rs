@@ -116,7 +116,7 @@ async fn indexed_join_follows_other_joins_and_returns_rows() {
             1,
         ),
         (
-            "select p.name, t.name, t.id from parents p left join twins t on t.id = p.id where p.v < 40",
+            "select p.name, t.name, t.id from parents p left join twins t on t.id = p.id and t.v > p.v where p.v < 40",
             1,
         ),
     ] {

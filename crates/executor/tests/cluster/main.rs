@@ -10,6 +10,7 @@ mod harness;
 mod join_indexes;
 mod memory;
 mod random_queries;
+mod range_joins;
 mod rewrites;
 mod skew;
 mod stages;

@@ -196,3 +196,71 @@ async fn packed_sort_matches_datafusion() {
             .await;
     }
 }
+
+#[tokio::test]
+async fn joins_with_other_conditions_are_reordered() {
+    for condition in ["o.d > i.d", "100 / (o.id + i.id + 1) < 5"] {
+        let sql = format!(
+            "select o.id, i.id from orders o join items i on o.g = i.g and {condition} \
+             join (select * from customers where s = '1 text') c on c.id = o.k"
+        );
+        let stages = check_and_explain(&sql, SplitOptions::default()).await;
+        let first_join = stages.lines().rfind(|line| line.contains("HashJoinExec")).unwrap();
+        assert!(!first_join.contains("(g@"), "{sql}\n{stages}");
+    }
+}
+
+#[tokio::test]
+async fn shared_query_is_filtered_only_by_what_all_its_readers_require() {
+    for (second_condition, expected) in [("b.g = 2 and b.n > 1", true), ("b.n > 1", false)] {
+        let sql = format!(
+            "with t as (select g, k, count(*) n from orders group by 1, 2) \
+             select a.k, a.n, b.n from t a join t b on a.k = b.k where a.g = 1 and {second_condition}"
+        );
+        let stages = check_and_explain(&sql, SplitOptions::default()).await;
+        let first_stage = stages.split("Stage 1").next().unwrap();
+        assert_eq!(first_stage.contains("FilterExec"), expected, "{sql}\n{stages}");
+    }
+}
+
+#[tokio::test]
+async fn condition_on_a_scalar_subquery_is_an_inner_join() {
+    for subquery in [
+        "select avg(k) from items",
+        "select max(k) from nothing",
+        "select k from items where id = 3",
+    ] {
+        let sql = format!("select id from orders where k > ({subquery})");
+        let stages = check_and_explain(&sql, SplitOptions::default()).await;
+        assert!(
+            !stages.contains("join_type=Right") && !stages.contains("join_type=Left"),
+            "{stages}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn small_build_side_restricts_the_scan_unless_unmatched_rows_are_returned() {
+    let tables = Tables::create_scaled_sample(10);
+    let [_, broadcast, ..] = list_strategies();
+    let few = "(select id + 2000 id from customers where id < 9) c";
+    for (sql, expected) in [
+        (format!("select o.s from orders o join {few} on o.id = c.id"), true),
+        (format!("select sum(d) from orders where id in (select id from {few})"), true),
+        (format!("select s from orders where id >= (select 3 * max(id) - 100 from {few})"), true),
+        (format!("select o.s, c.id from orders o left join {few} on o.id = c.id"), false),
+        (
+            format!(
+                "select sum(d) from orders o where not exists (select from {few} where c.id = o.id)"
+            ),
+            false,
+        ),
+    ] {
+        let mut cluster = Cluster::start();
+        cluster.check_strategies(&tables, &sql, false, std::slice::from_ref(&broadcast)).await;
+        let stages = plan_stages(tables.plan_query(&sql).await.plan, &broadcast).unwrap();
+        // The unsplit plan has read all 6,000 orders and 400 customers once.
+        let row_count = cluster.get_counter("shoal_scan_rows_total") - 6400;
+        assert_eq!(row_count < 3000, expected, "{row_count} rows: {sql}\n{stages}");
+    }
+}

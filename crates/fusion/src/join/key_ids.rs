@@ -155,7 +155,7 @@ fn compute_offsets(keys: &Vector, base: i64, max_offset: u64) -> Result<Vec<u64>
 }
 
 /// Returns the integers that represent the values of `array`, some of which may have no code.
-fn widen_integers(array: &ArrayRef) -> Vec<i128> {
+pub(super) fn widen_integers(array: &ArrayRef) -> Vec<i128> {
     let (data, length) = (array.to_data(), array.len());
     match array.data_type().primitive_width() {
         None => array.as_boolean().values().iter().map(i128::from).collect(),

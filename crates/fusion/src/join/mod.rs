@@ -8,6 +8,7 @@
 mod index;
 mod indexed;
 mod integer_map;
+mod intervals;
 mod key_ids;
 mod probe;
 mod source;

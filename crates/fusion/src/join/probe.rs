@@ -20,14 +20,16 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use shoal_vector::{Codes, Selection, Vector};
 
+use super::intervals::{Candidates, IntervalBounds};
 use super::{JoinTable, Matches, TableSpec};
 use crate::pipeline::{JoinParts, create_columns};
 use crate::program::Usage;
 use crate::{BuildSide, check_preemption, create_fallback_error};
 
-/// A hash join of record batches, for integer and text keys.
+/// A join of record batches, on integer and text keys or on a range.
 pub struct BatchJoin {
     table: TableSpec,
+    /// In a join on a range, [`IntervalBounds::probe`].
     probe_keys: Vec<PhysicalExprRef>,
     filter: Option<(PhysicalExprRef, Layout)>,
     output: Layout,
@@ -47,6 +49,29 @@ struct Layout {
 impl BatchJoin {
     /// Fails if `join` is not supported. Its inputs are not used, and its limit is not applied.
     pub fn compile(join: &HashJoinExec) -> Result<Self> {
+        Self::compile_parts(&JoinParts::from_hash_join(join)?, &join.schema())
+    }
+
+    /// Compiles a nested-loop join. Fails unless `condition`, which is equivalent to its filter, bounds
+    /// the build side's values from both sides.
+    pub fn compile_range_join(
+        plan: &Arc<dyn ExecutionPlan>,
+        condition: &PhysicalExprRef,
+    ) -> Result<Self> {
+        let parts = JoinParts::from_plan(plan)?;
+        let IntervalBounds { build: [lower, upper], probe } =
+            (parts.filter.and_then(|filter| IntervalBounds::find(filter, condition)))
+                .ok_or_else(|| create_fallback_error("a join's condition is not a range"))?;
+        let mut join = Self::compile_parts(&parts, &plan.schema())?;
+        let table = &mut join.table;
+        table.interval_attributes = Some([
+            table.add_attribute(&lower, Usage::Value)?,
+            table.add_attribute(&upper, Usage::Value)?,
+        ]);
+        Ok(Self { probe_keys: probe.into(), ..join })
+    }
+
+    fn compile_parts(join: &JoinParts, schema: &SchemaRef) -> Result<Self> {
         use JoinType::*;
         let (returns_pairs, single_build_rows, single_probe_rows) = match join.join_type {
             Inner => (true, None, None),
@@ -57,7 +82,7 @@ impl BatchJoin {
             RightSemi | RightAnti => (false, None, Some(join.join_type == RightSemi)),
             LeftMark | RightMark => return Err(create_fallback_error("a join marks its rows")),
         };
-        let mut table = TableSpec::new(&JoinParts::from_hash_join(join)?)?;
+        let mut table = TableSpec::new(join)?;
         let mut create_layout = |schema: &SchemaRef, mut columns: Vec<ColumnIndex>| {
             for column in columns.iter_mut().filter(|it| it.side == JoinSide::Left) {
                 column.index =
@@ -66,17 +91,17 @@ impl BatchJoin {
             Result::<_>::Ok(Layout { schema: Arc::clone(schema), columns })
         };
         let (_, mut columns) =
-            build_join_schema(&join.left.schema(), &join.right.schema(), &join.join_type);
-        if let Some(projection) = join.projection.as_deref() {
+            build_join_schema(&join.build.schema(), &join.probe.schema(), &join.join_type);
+        if let Some(projection) = join.projection {
             columns = projection.iter().map(|&index| columns[index].clone()).collect();
         }
-        let output = create_layout(&join.schema(), columns)?;
-        let filter = join.filter().map(|filter| {
+        let output = create_layout(schema, columns)?;
+        let filter = join.filter.map(|filter| {
             let layout = create_layout(filter.schema(), filter.column_indices().to_vec())?;
             Result::<_>::Ok((Arc::clone(filter.expression()), layout))
         });
         let filter = filter.transpose()?;
-        let probe_keys = join.on().iter().map(|(_, key)| Arc::clone(key)).collect();
+        let probe_keys = join.keys.iter().map(|(_, key)| Arc::clone(key)).collect();
         Ok(Self {
             table,
             probe_keys,
@@ -124,6 +149,7 @@ impl BatchJoin {
             batch_size,
             batch: None,
             matches: Matches::default(),
+            candidates: Candidates::default(),
             is_probe_row_matched: Vec::new(),
             is_build_row_matched: vec![false; marked_row_count],
         };
@@ -151,6 +177,8 @@ struct Prober {
     /// The probe batch that is in progress.
     batch: Option<RecordBatch>,
     matches: Matches,
+    /// They replace `matches` in a join on a range.
+    candidates: Candidates,
     /// Each is empty unless the join returns single rows of that side.
     is_probe_row_matched: Vec<bool>,
     is_build_row_matched: Vec<bool>,
@@ -161,9 +189,14 @@ impl Prober {
         let row_count = batch.num_rows();
         let keys =
             self.join.probe_keys.iter().map(|key| key.evaluate(&batch)?.into_array(row_count));
-        let keys: Vec<_> = keys.map_ok(|array| Vector::from_array(&array)).try_collect()?;
-        self.matches =
-            Matches::new(&self.table.index.find_rows(&keys, row_count)?, Selection::new(row_count));
+        if let Some(intervals) = &self.table.intervals {
+            let bounds = keys.collect::<Result<Vec<_>>>().map(|it| [it[0].clone(), it[1].clone()]);
+            self.candidates = Candidates::new(intervals, bounds, row_count);
+        } else {
+            let keys: Vec<_> = keys.map_ok(|array| Vector::from_array(&array)).try_collect()?;
+            let last_rows = self.table.index.find_rows(&keys, row_count)?;
+            self.matches = Matches::new(&last_rows, Selection::new(row_count));
+        }
         self.is_probe_row_matched =
             vec![false; self.join.single_probe_rows.map_or(0, |_| row_count)];
         self.batch = Some(batch);
@@ -174,9 +207,11 @@ impl Prober {
     fn continue_batch(&mut self) -> Result<Option<RecordBatch>> {
         let is_finished =
             if self.join.returns_pairs { &[][..] } else { &self.is_probe_row_matched };
-        if let Some(pairs) =
-            self.matches.take_pairs(&self.table.index, self.batch_size, is_finished)
-        {
+        let pairs = match &self.table.intervals {
+            Some(index) => self.candidates.take_pairs(index, self.batch_size, is_finished),
+            None => self.matches.take_pairs(&self.table.index, self.batch_size, is_finished),
+        };
+        if let Some(pairs) = pairs {
             let [probe_rows, build_rows] = self.filter_pairs(pairs)?;
             mark_rows(&mut self.is_probe_row_matched, &probe_rows);
             mark_rows(&mut self.is_build_row_matched, &build_rows);

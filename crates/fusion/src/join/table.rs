@@ -16,6 +16,7 @@ use shoal_vector::{CodedVector, Values, Vector};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::index::{IndexOptions, RowIndex};
+use super::intervals::IntervalIndex;
 use super::key_ids::KeyIds;
 use super::source::{BuildPart, ScanSource};
 use crate::content_hash::hash_arrays;
@@ -37,6 +38,8 @@ pub(crate) struct TableSpec {
     keys: Vec<RowExpression>,
     attributes: Vec<(RowExpression, Usage)>,
     options: IndexOptions,
+    /// The attributes that hold the lower and the upper value of each row, in a join on a range.
+    pub(super) interval_attributes: Option<[usize; 2]>,
 }
 
 /// The rows of a build side, by their keys.
@@ -44,6 +47,7 @@ pub struct JoinTable {
     pub(crate) index: RowIndex,
     /// The value of each attribute for each row number. Row 0 has that of a row of NULLs.
     pub(crate) attributes: Vec<Vector>,
+    pub(super) intervals: Option<IntervalIndex>,
     pub(super) row_count: usize,
     /// Set if the table is cached. It determines the contents.
     pub(super) cache_key: Option<u128>,
@@ -68,6 +72,7 @@ impl TableSpec {
             keys,
             attributes: Vec::new(),
             options: IndexOptions { matches_nulls: join.matches_nulls, needs_rows },
+            interval_attributes: None,
         })
     }
 
@@ -144,7 +149,8 @@ impl TableSpec {
     }
 
     fn get_max_row_count(&self) -> usize {
-        if self.keys.is_empty() { MAX_KEYLESS_ROW_COUNT } else { MAX_ROW_COUNT }
+        let is_keyless = self.keys.is_empty() && self.interval_attributes.is_none();
+        if is_keyless { MAX_KEYLESS_ROW_COUNT } else { MAX_ROW_COUNT }
     }
 
     fn list_expressions(&self) -> impl Iterator<Item = &RowExpression> {
@@ -232,10 +238,16 @@ impl<'a> TableBuilder<'a> {
                 Usage::GroupKey => vector.encode_strings().encode_group_key(),
             })
         });
-        let attributes = attributes.try_collect()?;
+        let attributes: Vec<_> = attributes.try_collect()?;
+        let intervals = spec.interval_attributes.map(|[lower, upper]| {
+            reservation.try_grow(IntervalIndex::MAX_BYTES_PER_ROW * row_count)?;
+            let (lower, upper) = (attributes[lower].to_array()?, attributes[upper].to_array()?);
+            Result::<_>::Ok(IntervalIndex::build([&lower, &upper]))
+        });
+        let intervals = intervals.transpose()?;
         let index =
             RowIndex::build(spec.options, &self.columns, &self.part_lengths, &self.reservation)?;
-        let table = JoinTable { index, attributes, row_count, cache_key: None };
+        let table = JoinTable { index, attributes, intervals, row_count, cache_key: None };
         drop(self);
         reservation.try_grow(table.get_memory_bytes())?;
         Ok(table)

@@ -17,7 +17,7 @@ use super::key_ranges::restrict_key_ranges;
 use super::sampling::Density;
 use super::{Splitter, Subplan};
 use crate::analysis::{count_splits, is_deterministic, list_operators};
-use crate::estimates::{Estimator, estimate_row_bytes, estimate_scanned_bytes};
+use crate::estimates::{estimate_row_bytes, estimate_scanned_bytes};
 use crate::operators::Exchange;
 use crate::stages::PlannedStage;
 use crate::{Fragment, JoinChoice, PlanRef};
@@ -91,7 +91,7 @@ impl Splitter<'_> {
         if let Some(side) = expected_side.filter(|_| expected_side == replicated_side)
             && let input = join.get_input(side)
             && self.estimator.estimate_rows(input)
-                >= MIN_REPLICATED_SHARE * Estimator::bound_rows(input)
+                >= MIN_REPLICATED_SHARE * self.estimator.bound_rows(input)
             && !self.can_embed(input)
         {
             return self.replicate_input(join, side).map(Some);
@@ -153,7 +153,7 @@ impl Splitter<'_> {
             let [build_count, probe_count] =
                 [build, probe].map(|it| self.estimator.estimate_rows(it));
             let node_cost =
-                row_cost * build_count + SCANNED_ROW_COST * Estimator::bound_rows(build);
+                row_cost * build_count + SCANNED_ROW_COST * self.estimator.bound_rows(build);
             let node_count = self.options.node_count.min(count_splits(probe));
             build_count <= MAX_REPLICATED_ROWS_PER_PROBE_ROW * probe_count
                 && node_cost <= MAX_NODE_COST
@@ -192,7 +192,7 @@ impl Splitter<'_> {
         let row_limit = self.compute_row_limit(join, side, FINISHED_INPUT_FACTOR);
         if !self.assumptions.can_measure()
             || self.can_embed(input)
-            || Estimator::bound_rows(input) <= row_limit
+            || self.estimator.bound_rows(input) <= row_limit
         {
             return Ok(Some(Broadcast { side, rows: None }));
         }
@@ -235,7 +235,7 @@ impl Splitter<'_> {
         let (tasks, scale, _) = self.sample_tasks(&distribution, Density::Sparse);
         let mut row_limit = self.compute_row_limit(join, side, 1);
         if can_replicate {
-            row_limit = row_limit.min(MIN_REPLICATED_SHARE * Estimator::bound_rows(input));
+            row_limit = row_limit.min(MIN_REPLICATED_SHARE * self.estimator.bound_rows(input));
         }
         let sample_limit = (row_limit / scale) as usize;
         let fragment = Fragment::new(Arc::new(LocalLimitExec::new(

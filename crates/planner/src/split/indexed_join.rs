@@ -15,12 +15,13 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use shoal_scan::{RowExpression, TableScanExec, get_field_id};
 
-use super::columns::{create_column, list_output_expressions};
+use super::columns::list_output_expressions;
 use super::distribution::{Distribution, get_column_index};
 use super::join::{Join, SIDES};
 use super::{Splitter, Subplan};
-use crate::analysis::has_limit;
+use crate::analysis::{has_limit, is_reducing, list_operators};
 use crate::nesting::run_with_stack;
+use crate::operators::Exchange;
 use crate::{JoinIndexes, PlanRef};
 
 /// A smaller table is a dimension: its hash table is cached, and serves every probe file.
@@ -85,15 +86,17 @@ impl Splitter<'_> {
         if let Some(&(_, side)) = self.indexed_sides.borrow().get(&address) {
             return side;
         }
-        let choice = self.choose_index(join).filter(|it| it.verdict == Verdict::Preferred);
+        let choice = self.choose_index(join, false).filter(|it| it.verdict == Verdict::Preferred);
         let side = choice.map(|choice| choice.build_side);
         self.indexed_sides.borrow_mut().insert(address, (Arc::clone(join.plan), side));
         side
     }
 
     /// Returns the build side of `join` if it is expected to run in the tasks of the other.
-    pub(super) fn find_lookup_side(&self, join: &Join) -> Option<JoinSide> {
-        self.find_indexed_side(join).or_else(|| self.find_small_side(join))
+    fn find_lookup_side(&self, join: &Join) -> Option<JoinSide> {
+        let is_broadcast = Exchange::from_plan(join.get_input(JoinSide::Left)).is_some();
+        let side = is_broadcast.then_some(JoinSide::Left).or_else(|| self.find_indexed_side(join));
+        side.or_else(|| self.find_small_side(join))
     }
 
     /// Splits `join` if an index is its best strategy, or if it `is_large`: too large to broadcast.
@@ -102,7 +105,8 @@ impl Splitter<'_> {
         join: &Join,
         is_large: bool,
     ) -> Result<Option<Subplan>> {
-        let Some(IndexChoice { build_side, key_index, verdict }) = self.choose_index(join) else {
+        let Some(IndexChoice { build_side, key_index, verdict }) = self.choose_index(join, true)
+        else {
             return Ok(None);
         };
         match verdict {
@@ -145,7 +149,8 @@ impl Splitter<'_> {
         }))
     }
 
-    fn choose_index(&self, join: &Join) -> Option<IndexChoice> {
+    /// If it `may_measure`, an aggregate that the probe side joins may turn out small enough for a broadcast.
+    fn choose_index(&self, join: &Join, may_measure: bool) -> Option<IndexChoice> {
         let is_supported = self.options.join_indexes != JoinIndexes::Off
             && is_lookup(join)
             && join.can_shuffle()
@@ -158,9 +163,15 @@ impl Splitter<'_> {
                 if build.scan.get_splits().is_empty() || !self.is_large_build(&build) {
                     return None;
                 }
-                let find_build = |it: &Join| self.find_lookup_side(it);
+                let find_build = |it: &Join| {
+                    let is_grouped =
+                        |&side: &JoinSide| list_operators(it.get_input(side)).any(is_reducing);
+                    let grouped_side =
+                        || SIDES.into_iter().find(is_grouped).filter(|_| may_measure);
+                    self.find_lookup_side(it).or_else(grouped_side)
+                };
                 let probe = trace_key(join.get_input(side.negate()), &probe_key, &find_build)?;
-                let verdict = self.judge_index(&probe, &build)?;
+                let verdict = self.judge_index(join, &probe, &build)?;
                 Some((IndexChoice { build_side: side, key_index, verdict }, probe))
             })
         });
@@ -185,20 +196,18 @@ impl Splitter<'_> {
                 && build.scan.get_splits().len() <= MAX_BUILD_SPLIT_COUNT
     }
 
-    fn judge_index(&self, probe: &ScanKey, build: &ScanKey) -> Option<Verdict> {
+    fn judge_index(&self, join: &Join, probe: &ScanKey, build: &ScanKey) -> Option<Verdict> {
         if self.options.join_indexes == JoinIndexes::Forced {
             return Some(Verdict::Preferred);
         }
         let [probe_count, build_count] = [probe, build].map(ScanKey::count_rows);
-        let may_be_unique = |key: &ScanKey| {
-            let scan: PlanRef = Arc::new(key.scan.clone());
-            let keys = [create_column(&scan.schema(), key.column_index)];
-            MIN_SIGNIFICANT_RATIO * self.estimator.bound_group_count(&scan, &keys)
-                >= key.count_rows()
-        };
-        let is_affordable = probe_count.max(build_count)
-            <= MAX_SIZE_RATIO * probe_count.min(build_count)
-            && (may_be_unique(build) || may_be_unique(probe))
+        // A table's join with itself is on a key that repeats. An inner join should probe its larger side.
+        let smaller = if build_count < probe_count { build } else { probe };
+        let is_affordable = probe_count.max(build_count) <= MAX_SIZE_RATIO * smaller.count_rows()
+            && MIN_SIGNIFICANT_RATIO * smaller.measure_range() >= smaller.count_rows()
+            && probe.format_name() != build.format_name()
+            && (join.join_type != JoinType::Inner
+                || build_count <= MIN_SIGNIFICANT_RATIO * probe_count)
             && (build.scan.get_splits().len() <= MAX_UNCLUSTERED_SPLIT_COUNT
                 || build.is_clustered()
                     && (probe.scan.get_splits().len() <= MAX_UNCLUSTERED_SPLIT_COUNT
@@ -293,6 +302,14 @@ impl ScanKey<'_> {
                 bounds.map_or((f64::NEG_INFINITY, f64::INFINITY), |it| (it.1 as f64, it.2 as f64));
             [min, max, split.row_count as f64]
         })
+    }
+
+    /// Returns the number of integers within the bounds of the key, or 0 if they are unknown.
+    fn measure_range(&self) -> f64 {
+        let (min, max) = self
+            .list_bounds()
+            .fold((f64::MAX, f64::MIN), |(min, max), it| (min.min(it[0]), max.max(it[1])));
+        Some(max - min + 1.0).filter(|range| range.is_finite()).unwrap_or(0.0)
     }
 
     /// Returns whether the files have different ranges of keys, as when IDs grow with time. Quantiles

@@ -4,15 +4,19 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use datafusion::common::{JoinType, NullEquality, Result};
-use datafusion::physical_expr::PhysicalExprRef;
+use arrow::datatypes::Schema;
+use datafusion::common::{JoinSide, JoinType, NullEquality, Result};
+use datafusion::physical_expr::{PhysicalExprRef, conjunction_opt, split_conjunction};
 use datafusion::physical_plan::joins::HashJoinExec;
+use datafusion::physical_plan::joins::utils::{ColumnIndex, JoinFilter};
 use datafusion::physical_plan::projection::ProjectionExec;
 use itertools::Itertools;
+use shoal_functions::fallibility::can_physical_expr_fail;
 
 use super::Splitter;
 use super::columns::{
-    list_output_expressions, list_read_columns, name_expressions, reindex_columns, select_columns,
+    list_columns, list_output_expressions, list_read_columns, name_expressions, reindex_columns,
+    select_columns, substitute_columns,
 };
 use super::distribution::get_key_columns;
 use super::join::{Join, create_hash_join, list_joined_columns};
@@ -27,13 +31,22 @@ const MAX_INPUT_COUNT: usize = 16;
 
 type Equality = [PhysicalExprRef; 2];
 
-/// A tree of inner joins on equalities. Each column of each input has an ID, which the conditions
+/// A tree of inner joins that each have an equality. Each column of each input has an ID, which the conditions
 /// use as its index.
 #[derive(Default)]
 struct JoinGraph {
     inputs: Vec<Relation>,
-    equalities: Vec<Equality>,
+    conditions: Conditions,
     joins: Vec<PlanRef>,
+}
+
+/// What no join of the graph tests yet.
+#[derive(Default)]
+struct Conditions {
+    equalities: Vec<Equality>,
+    /// Any other condition, and whether it can fail. If so the last join tests it, on no row that the
+    /// written order would have dropped.
+    filters: Vec<(PhysicalExprRef, bool)>,
 }
 
 struct Relation {
@@ -65,9 +78,9 @@ impl Splitter<'_> {
             let best = candidates.into_iter().min_by_key(|(_, (Relation { plan, .. }, _))| {
                 (!self.is_indexed(plan), self.estimator.estimate_rows(plan) as u64)
             });
-            let Some(([first, second], (joined, equalities))) = best else { return Ok(None) };
+            let Some(([first, second], (joined, conditions))) = best else { return Ok(None) };
             graph.joins.push(Arc::clone(&joined.plan));
-            (graph.inputs[first], graph.equalities) = (joined, equalities);
+            (graph.inputs[first], graph.conditions) = (joined, conditions);
             graph.inputs.remove(second);
         }
         // The last result is the same in any order.
@@ -79,7 +92,9 @@ impl Splitter<'_> {
             |joins: &[PlanRef]| joins.iter().filter(|it| self.is_indexed(it)).count();
         let is_cheaper = MIN_GAIN * estimate_cost(&graph.joins) < estimate_cost(&written)
             || count_indexes(&graph.joins) > count_indexes(&written);
-        if !graph.equalities.is_empty() || !(is_cheaper || self.options.forces_join_rewrites) {
+        if !graph.conditions.equalities.is_empty()
+            || !(is_cheaper || self.options.forces_join_rewrites)
+        {
             return Ok(None);
         }
         self.ordered_joins.append(&mut graph.joins);
@@ -98,7 +113,6 @@ impl JoinGraph {
     fn add_plan(&mut self, plan: &PlanRef) -> Result<Vec<usize>> {
         let join = plan.downcast_ref::<HashJoinExec>().filter(|join| {
             join.join_type == JoinType::Inner
-                && join.filter.is_none()
                 && join.null_equality == NullEquality::NullEqualsNothing
                 && !has_limit(plan)
                 && !has_volatile_expression(plan)
@@ -129,10 +143,20 @@ impl JoinGraph {
             children.map(|child| run_with_stack(|| self.add_plan(child))).try_collect()?;
         if let Some(join) = join {
             for (left, right) in join.on() {
-                self.equalities.push([
+                self.conditions.equalities.push([
                     reindex_columns(left, |it| ids[0][it])?,
                     reindex_columns(right, |it| ids[1][it])?,
                 ]);
+            }
+            for (filter, condition) in join.filter.iter().flat_map(|filter| {
+                split_conjunction(filter.expression()).into_iter().map(move |it| (filter, it))
+            }) {
+                let find_id = |index: usize| {
+                    let ColumnIndex { side, index } = filter.column_indices()[index];
+                    ids[side as usize][index]
+                };
+                let can_fail = can_physical_expr_fail(condition, filter.schema());
+                self.conditions.filters.push((reindex_columns(condition, find_id)?, can_fail));
             }
             self.joins.push(Arc::clone(plan));
         }
@@ -140,16 +164,16 @@ impl JoinGraph {
         Ok(columns.into_iter().map(|column| ids[column]).collect())
     }
 
-    /// If an equality connects the two inputs, returns their join and the remaining equalities.
+    /// If an equality connects the two inputs, returns their join and the remaining conditions.
     fn join_pair(
         &self,
         pair: [usize; 2],
         output_ids: &[usize],
-    ) -> Result<Option<(Relation, Vec<Equality>)>> {
+    ) -> Result<Option<(Relation, Conditions)>> {
         let [left, right] = pair.map(|index| &self.inputs[index]);
         let (mut inputs, mut remaining) =
             ([left, right].map(|it| (Arc::clone(&it.plan), Vec::new())), Vec::new());
-        for [first, second] in &self.equalities {
+        for [first, second] in &self.conditions.equalities {
             let mut orientations = [(first, second), (second, first)].into_iter();
             match orientations
                 .find(|(first, second)| left.can_evaluate(first) && right.can_evaluate(second))
@@ -161,21 +185,55 @@ impl JoinGraph {
                 None => remaining.push([Arc::clone(first), Arc::clone(second)]),
             }
         }
-        if remaining.len() == self.equalities.len() {
+        if remaining.len() == self.conditions.equalities.len() {
             return Ok(None);
         }
-        let mut needed_ids: BTreeSet<_> = list_read_columns(remaining.iter().flatten());
+        let (tested, filters): (Vec<_>, Vec<_>) =
+            self.conditions.filters.iter().cloned().partition(|(it, can_fail)| {
+                let has_column =
+                    |id| left.column_ids.contains(&id) || right.column_ids.contains(&id);
+                self.inputs.len() == 2
+                    || !can_fail && list_read_columns([it]).into_iter().all(has_column)
+            });
+        let later_conditions = remaining.iter().flatten().chain(filters.iter().map(|(it, _)| it));
+        let mut needed_ids: BTreeSet<_> = list_read_columns(later_conditions);
         needed_ids.extend(output_ids);
         let columns = left.column_ids.iter().chain(&right.column_ids).copied().enumerate();
         let (projection, column_ids) = columns.filter(|(_, id)| needed_ids.contains(id)).unzip();
-        let plan = create_hash_join(
+        let mut plan = create_hash_join(
             inputs,
             JoinType::Inner,
             NullEquality::NullEqualsNothing,
             Some(projection),
         )?;
-        Ok(Some((Relation { plan, column_ids }, remaining)))
+        if let Some(condition) = conjunction_opt(tested.into_iter().map(|(it, _)| it)) {
+            let join: &HashJoinExec = plan.downcast_ref().expect("a hash join was created");
+            plan = join
+                .builder()
+                .with_filter(Some(create_filter(&condition, [left, right])?))
+                .build_exec()?;
+        }
+        Ok(Some((Relation { plan, column_ids }, Conditions { equalities: remaining, filters })))
     }
+}
+
+/// `condition` refers to the columns of `inputs` by their IDs.
+fn create_filter(condition: &PhysicalExprRef, inputs: [&Relation; 2]) -> Result<JoinFilter> {
+    let ids = list_read_columns([condition]);
+    let find_column = |&id: &usize| {
+        let side =
+            if inputs[0].column_ids.contains(&id) { JoinSide::Left } else { JoinSide::Right };
+        let (input, index) = (inputs[side as usize], inputs[side as usize].find_column(id));
+        (ColumnIndex { index, side }, Arc::clone(&input.plan.schema().fields()[index]))
+    };
+    let (columns, fields): (Vec<_>, Vec<_>) = ids.iter().map(find_column).unzip();
+    let schema = Schema::new(fields);
+    let condition = reindex_columns(condition, |id| ids.range(..id).count())?;
+    Ok(JoinFilter::new(
+        substitute_columns(condition, &list_columns(&schema))?,
+        columns,
+        schema.into(),
+    ))
 }
 
 impl Relation {

@@ -28,6 +28,13 @@ const MIN_FILTERED_GROUP_COUNT: f64 = 500_000.0;
 /// Returns a plan whose rows are filtered by the given keys.
 type ApplyFilter<'a> = &'a dyn Fn(&PlanRef, &[PhysicalExprRef]) -> Result<PlanRef>;
 
+#[derive(Clone, Copy)]
+struct Filter<'a> {
+    apply: ApplyFilter<'a>,
+    /// A semi join is fused, so a join that probes its output can still be indexed.
+    is_semi_join: bool,
+}
+
 impl Splitter<'_> {
     /// Splits the `inputs` of a shuffled `join`, and filters one by the other if that should pay.
     pub(super) fn split_filtered_inputs(
@@ -89,12 +96,13 @@ impl Splitter<'_> {
             .gather_rows(Subplan { plan: KeyFilter::HashKeys.create_plan(vec![keys]), ..source });
         let filter = self
             .broadcast_rows(Subplan::in_single_task(KeyFilter::Build.create_plan(vec![hashes])));
-        self.apply_key_filter(target, &join.get_keys(side), &|plan, keys| {
+        let apply: ApplyFilter = &|plan, keys| {
             let mut columns = ComputedColumns::new(plan);
             let keys = keys.iter().map(|key| columns.add_column(key)).collect();
             let apply = KeyFilter::Apply { keys, column_count: plan.schema().fields().len() };
             Ok(apply.create_plan(vec![columns.into_plan()?, Arc::clone(&filter)]))
-        })
+        };
+        self.apply_key_filter(target, &join.get_keys(side), Filter { apply, is_semi_join: false })
     }
 
     pub(super) fn split_key_filter(&mut self, plan: &PlanRef) -> Result<Subplan> {
@@ -110,9 +118,9 @@ impl Splitter<'_> {
         &self,
         plan: &PlanRef,
         keys: &[PhysicalExprRef],
-        apply: ApplyFilter,
+        filter: Filter,
     ) -> Result<PlanRef> {
-        self.filter_inputs(plan, keys, apply, true)?.map_or_else(|| apply(plan, keys), Ok)
+        self.filter_inputs(plan, keys, filter, true)?.map_or_else(|| (filter.apply)(plan, keys), Ok)
     }
 
     /// Applies the filter below a large aggregate or a shuffled join in `plan`, if `keys` pass through one.
@@ -122,7 +130,7 @@ impl Splitter<'_> {
         keys: &[PhysicalExprRef],
         apply: ApplyFilter,
     ) -> Result<Option<PlanRef>> {
-        self.filter_inputs(plan, keys, apply, false)
+        self.filter_inputs(plan, keys, Filter { apply, is_semi_join: true }, false)
     }
 
     /// `is_profitable` tells whether the filter has passed an operator that it is worth relieving.
@@ -130,7 +138,7 @@ impl Splitter<'_> {
         &self,
         plan: &PlanRef,
         keys: &[PhysicalExprRef],
-        apply: ApplyFilter,
+        filter: Filter,
         is_profitable: bool,
     ) -> Result<Option<PlanRef>> {
         let has_stages = |it: &Subplan| !matches!(it.distribution, Distribution::Scan(_));
@@ -138,7 +146,9 @@ impl Splitter<'_> {
             return Ok(None);
         }
         let join = Join::from_plan(plan);
-        let build_side = join.as_ref().and_then(|join| self.find_lookup_side(join));
+        let build_side = join.as_ref().and_then(|join| self.find_small_side(join));
+        let indexed_side =
+            join.as_ref().filter(|_| filter.is_semi_join).and_then(|it| self.find_indexed_side(it));
         let should_pass = if plan.is::<AggregateExec>() {
             self.options.forces_join_rewrites
                 || self.estimator.estimate_rows(plan) >= MIN_FILTERED_GROUP_COUNT
@@ -151,9 +161,11 @@ impl Splitter<'_> {
             let child = &children[index];
             let filtered = run_with_stack(|| match should_pass {
                 // An unfiltered table is reused by later queries.
-                _ if build_side.is_some_and(|side| side as usize == index) => Ok(None),
-                true => self.apply_key_filter(child, &keys, apply).map(Some),
-                false => self.filter_inputs(child, &keys, apply, is_profitable),
+                _ if indexed_side.or(build_side).is_some_and(|side| side as usize == index) => {
+                    Ok(None)
+                }
+                true => self.apply_key_filter(child, &keys, filter).map(Some),
+                false => self.filter_inputs(child, &keys, filter, is_profitable),
             })?;
             if let Some(filtered) = filtered {
                 (children[index], is_filtered) = (filtered, true);

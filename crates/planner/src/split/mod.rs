@@ -28,6 +28,7 @@ mod percentile;
 mod percentile_readers;
 mod rows;
 mod sampling;
+mod scan_filters;
 mod semi_join_reduction;
 mod shared_stages;
 mod skewed_join;
@@ -63,6 +64,7 @@ pub(crate) use self::join::{Join, SIDES};
 pub(crate) use self::null_aware_join::remove_null_awareness;
 pub(crate) use self::null_safe_keys::extract_null_safe_keys;
 pub use self::percentile_readers::PercentileReaders;
+pub use self::scan_filters::ScanFilter;
 use self::top_per_key::RankLimit;
 use self::top_rows::select_top_rows;
 pub use self::window::get_builtin;
@@ -145,7 +147,7 @@ impl<'a> Splitter<'a> {
         Self {
             options,
             bucket_count: choose_bucket_count(estimate_scanned_bytes(plan), options.thread_count),
-            estimator: Estimator::default(),
+            estimator: Estimator::new(plan),
             ordered_joins: Vec::new(),
             indexed_sides: Default::default(),
             materialized_ctes: HashMap::new(),
@@ -160,7 +162,7 @@ impl<'a> Splitter<'a> {
     fn add_all_stages(&mut self, plan: &PlanRef) -> Result<()> {
         if has_order(plan) {
             let root = self.split_and_gather(plan, true)?;
-            self.add_ordered_result(root, self.is_worth_sampling(plan))
+            self.add_ordered_result(root, self.is_large_result(plan))
         } else {
             let root = self.split(plan, false)?;
             self.add_stage(root, Vec::new(), 1);

@@ -7,18 +7,23 @@ use std::sync::Arc;
 
 use datafusion::common::{JoinSide, JoinType, NullEquality, Result};
 use datafusion::physical_expr::PhysicalExprRef;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
 
 use super::Splitter;
 use super::broadcast::CHEAP_BROADCAST_BYTES;
+use super::columns::{list_columns, name_expressions};
 use super::join::{Join, KeyedPlan, SIDES, create_hash_join};
 use super::key_filter::{MAX_PASSED_SHARE, trace_keys};
 use crate::PlanRef;
-use crate::analysis::{is_deterministic, list_operators};
+use crate::analysis::{has_volatile_expression, is_deterministic, list_operators};
 use crate::estimates::estimate_scanned_bytes;
 use crate::ordering::rebuild_plan;
 
 /// The added semi joins can be reduced in turn.
 const MAX_REDUCTION_COUNT: usize = 8;
+/// Grouping adds a stage, which pays only for many rows that each recur this often.
+const MIN_DEDUPLICATED_ROW_COUNT: f64 = 100_000.0;
+const MIN_REPETITIONS: f64 = 16.0;
 
 impl Splitter<'_> {
     /// Returns `join` with a semi join within one input, if that should pay.
@@ -43,6 +48,39 @@ impl Splitter<'_> {
             }
         }
         Ok(None)
+    }
+
+    /// If `join` tests the existence of rows that mostly repeat each other, returns it with those grouped.
+    pub(super) fn deduplicate_join_input(&self, join: &Join) -> Result<Option<PlanRef>> {
+        let side = match join.join_type {
+            JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark => JoinSide::Right,
+            JoinType::RightSemi | JoinType::RightAnti | JoinType::RightMark => JoinSide::Left,
+            _ => return Ok(None),
+        };
+        let (input, schema) = (join.get_input(side), join.get_input(side).schema());
+        let (keys, row_count) = (list_columns(&schema), self.estimator.estimate_rows(input));
+        let is_profitable = row_count >= MIN_DEDUPLICATED_ROW_COUNT
+            && MIN_REPETITIONS * self.estimator.bound_group_count(input, &keys) <= row_count;
+        let has_integers = schema
+            .fields()
+            .iter()
+            .all(|it| it.data_type().is_integer() || it.data_type().is_temporal());
+        if !is_profitable || !has_integers || keys.is_empty() || has_volatile_expression(join.plan)
+        {
+            return Ok(None);
+        }
+        let group_by = PhysicalGroupBy::new_single(name_expressions(keys));
+        let distinct = AggregateExec::try_new(
+            AggregateMode::Single,
+            group_by,
+            Vec::new(),
+            Vec::new(),
+            Arc::clone(input),
+            schema,
+        )?;
+        let mut children = Vec::from(SIDES.map(|side| Arc::clone(join.get_input(side))));
+        children[side as usize] = Arc::new(distinct);
+        rebuild_plan(join.plan, children).map(Some)
     }
 
     /// Returns whether `target` may gain a semi join with `source`.

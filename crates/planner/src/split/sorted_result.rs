@@ -13,9 +13,17 @@ use crate::operators::Exchange;
 use crate::ordering::sort_plan;
 use crate::skew::SkewOperator;
 use crate::stages::PlannedTasks;
-use crate::{BucketRule, PlanRef};
+use crate::{BucketRule, PlanRef, SkewHandling};
 
 impl Splitter<'_> {
+    /// A sample of a result repeats its scan, and one task sorts faster than a client reads, so a
+    /// result that is small for most tenants or IDs counts as small.
+    pub(super) fn is_large_result(&self, plan: &PlanRef) -> bool {
+        self.is_worth_sampling(plan)
+            && (self.options.skew_handling == SkewHandling::Forced
+                || self.estimator.estimate_selective_bytes(plan) >= self.options.min_sampled_bytes)
+    }
+
     /// Adds the last stage for `root`, which produces the whole result in order.
     pub(super) fn add_ordered_result(&mut self, root: PlanRef, is_large: bool) -> Result<()> {
         let mut row_operators = Vec::new();
