@@ -20,6 +20,7 @@ use crate::directory::Directory;
 use crate::iceberg::{
     ManifestCache, MetadataTable, MetadataTableKind, PinnedSnapshot, TableMetadata,
 };
+use crate::known_objects::KnownObjects;
 use crate::peer_lookups::{LookupPeers, PeerLookups};
 use crate::table::Contents;
 use crate::{CatalogOptions, Table, create_unsupported_error};
@@ -48,6 +49,7 @@ pub struct Catalog {
     manifests: Arc<ManifestCache>,
     /// `None` for a catalog on a local disk, where a lookup costs less than a message.
     peers: Option<Arc<PeerLookups>>,
+    known_objects: KnownObjects,
     /// The large metadata that queries have pinned, with its memory in bytes.
     pinned_metadata: Mutex<Vec<(Weak<TableMetadata>, u64)>>,
 }
@@ -90,6 +92,7 @@ impl Catalog {
             backend,
             manifests,
             peers: (!is_local).then_some(peers),
+            known_objects: KnownObjects::new(),
             pinned_metadata: Mutex::default(),
         })
     }
@@ -144,7 +147,17 @@ impl Catalog {
     /// Returns what a name referred to at some moment during this call, without reading a manifest.
     /// It fails like [`Self::load_table`].
     pub async fn pin_object(&self, namespace: &str, name: &str) -> Result<CatalogObject> {
-        self.find_object(namespace, name, self.backend.pin_table(namespace, name)).await
+        let lookup = async {
+            let known = self.known_objects.open_object(namespace, name);
+            known.observe_lookup(self.backend.pin_table(namespace, name)).await
+        };
+        self.find_object(namespace, name, lookup).await
+    }
+
+    /// Returns what [`Self::pin_object`] will probably return, without a request. It may be stale.
+    pub fn predict_object(&self, namespace: &str, name: &str) -> Option<CatalogObject> {
+        let state = self.known_objects.find_object(namespace, name)?.predict_state()?;
+        Some(self.create_object(format!("{namespace}.{name}"), state))
     }
 
     /// Adds the memory of `object` to `pinned_bytes`, the total of one query, and fails if that or the
@@ -199,15 +212,18 @@ impl Catalog {
     ) -> Result<CatalogObject> {
         let is_valid = is_valid_name(namespace) && is_valid_name(name);
         let name = format!("{namespace}.{name}");
-        let format = match if is_valid { lookup.await? } else { None } {
-            Some(TableState::Iceberg(metadata)) => {
-                Format::Iceberg(metadata, self.manifests.clone())
-            }
-            Some(TableState::Directory(directory)) => Format::Directory(directory),
-            Some(TableState::View(view)) => return Ok(CatalogObject::View(view)),
-            None => return Err(create_undefined_error(&name)),
+        let state = if is_valid { lookup.await? } else { None };
+        let state = state.ok_or_else(|| create_undefined_error(&name))?;
+        Ok(self.create_object(name, state))
+    }
+
+    fn create_object(&self, name: String, state: TableState) -> CatalogObject {
+        let format = match state {
+            TableState::Iceberg(metadata) => Format::Iceberg(metadata, self.manifests.clone()),
+            TableState::Directory(directory) => Format::Directory(directory),
+            TableState::View(view) => return CatalogObject::View(view),
         };
-        Ok(CatalogObject::Table(TableVersions { name, format }))
+        CatalogObject::Table(TableVersions { name, format })
     }
 
     /// Returns every namespace, in order. The levels of a nested one are joined by dots.
@@ -249,6 +265,21 @@ pub enum CatalogObject {
     Table(TableVersions),
     /// An Iceberg view.
     View(Arc<View>),
+}
+
+impl CatalogObject {
+    /// Returns true only if both are one state of one name. It may be false for equal states.
+    pub fn is_same_version(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::View(left), Self::View(right)) => Arc::ptr_eq(left, right),
+            (Self::Table(left), Self::Table(right)) => match (&left.format, &right.format) {
+                (Format::Iceberg(left, _), Format::Iceberg(right, _)) => Arc::ptr_eq(left, right),
+                (Format::Directory(left), Format::Directory(right)) => Arc::ptr_eq(left, right),
+                _ => false,
+            },
+            _ => false,
+        }
+    }
 }
 
 /// The snapshots, branches and tags that a table had at one moment.

@@ -17,6 +17,7 @@ mod file_groups;
 mod foreign_commits;
 mod hadoop;
 mod iceberg;
+mod known_objects;
 mod memory;
 mod metastore;
 mod options;

@@ -22,7 +22,7 @@ pub enum Event {
     /// A query of [`Scheduler::start_planning`](crate::Scheduler::start_planning) was submitted, or
     /// never will be.
     PlanningEnded(WorkloadClass),
-    /// The catalog has answered for a query of [`AcceptRule::Unchecked`].
+    /// The catalog has answered for a query of [`AcceptRule::Unchecked`]. Only the first answer counts.
     SnapshotsChecked {
         /// The query.
         query_id: QueryId,

@@ -142,6 +142,11 @@ impl Scheduler {
             || self.context.costs.expects_small_result((&**graph).into())
     }
 
+    /// Returns whether the query waits for [`Event::SnapshotsChecked`].
+    pub fn is_unchecked(&self, query_id: QueryId) -> bool {
+        self.short_path.is_unchecked(query_id)
+    }
+
     /// Returns whether this node is available, and in the pool on which `class` currently runs.
     pub fn drives_class(&self, class: WorkloadClass) -> bool {
         self.is_available() && self.context.peers.is_in_pool(class)
@@ -308,7 +313,9 @@ impl Scheduler {
                 self.short_path.confirm_snapshots(query_id)
             }
             Event::SnapshotsChecked { query_id, are_current: false } => {
-                self.discard_provisional_query(query_id)
+                if self.is_unchecked(query_id) {
+                    self.discard_provisional_query(query_id);
+                }
             }
             Event::OutcomeRequested(query_id) => self.watch_for_manifest(query_id),
             Event::Cancelled { header, driver } => self.cancel_query(&header, driver),

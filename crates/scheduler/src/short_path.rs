@@ -56,6 +56,12 @@ impl ShortPath {
         }
     }
 
+    pub(crate) fn is_unchecked(&self, query_id: QueryId) -> bool {
+        self.provisional
+            .get(&query_id)
+            .is_some_and(|(it, _)| it.accept_rule == AcceptRule::Unchecked)
+    }
+
     /// Returns whether the query was provisional.
     pub(crate) fn remove_query(&mut self, query_id: QueryId) -> bool {
         self.provisional.remove(&query_id).is_some()

@@ -1,14 +1,17 @@
 """A query that succeeds quickly has no accept record, and shares the write of its manifest."""
 
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from ledger.test_ledger_retention import drain_node, fetch_result, save_result, start_proxied_node
 from ledger.test_query_log_recovery import read_log_rows
 from support.http_mocks import forward_request
-from support.local_nodes import LocalNodes, call_api, submit_query
+from support.local_nodes import LocalNodes, call_api, run_query, submit_query
 from support.nodes import get_metric, wait_until
 
 DENIED_REPLY = 403, {}, b"<Error><Code>AccessDenied</Code></Error>"
@@ -120,3 +123,32 @@ def test_unconfirmed_shared_write_gives_an_error_and_is_recorded_once(nodes, sto
     counter = 'shoal_queries_total{class="analyst",state="succeeded"}'
     manifest_count = len(list(store.root.glob("ledger/results/*/*.manifest")))
     wait_until(lambda: get_metric(node, counter) == manifest_count)
+
+
+def test_query_that_started_on_a_stale_table_starts_again(nodes, store):
+    def delay_listings(request, body):
+        if request.path.startswith("/warehouse") and "list-type" in request.path:
+            time.sleep(0.05)
+        return forward_request(store, request, body)
+
+    def count_predictions(outcome: str) -> float:
+        return get_metric(node, rf'shoal_catalog_predictions_total\{{outcome="{outcome}"\}}')
+
+    def add_file(name: str, columns: dict) -> None:
+        pq.write_table(
+            pa.table(columns), f"warehouse/s/t/{name}.parquet", filesystem=store.create_filesystem()
+        )
+
+    add_file("0", {"n": [1]})
+    node, sql = start_proxied_node(nodes, store, delay_listings), "SELECT sum(n * n) FROM s.t"
+    assert [run_query(node, sql) for _ in range(3)] == [[(1,)]] * 3
+    assert count_predictions("confirmed") > 0
+
+    add_file("1", {"n": [2]})
+    assert run_query(node, sql) == [(5,)]
+    # On the known state, this statement has an error.
+    add_file("2", {"n": [3], "m": [7]})
+    assert run_query(node, "SELECT max(m) FROM s.t") == [(7,)]
+
+    assert count_predictions("refuted") >= 2
+    assert len(list(store.root.glob("ledger/results/*/*.manifest"))) == 5

@@ -31,7 +31,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
 use crate::ENGINE_VERSION;
-use crate::control::reservation::Reservation;
+use crate::control::reservation::{EarlyStart, Reservation};
 use crate::control::unconfirmed_commits::record_unconfirmed_commit;
 use crate::control::waiters::{AcceptSender, Acceptance, OutcomeSender, RecentManifests, Waiters};
 use crate::membership::labels::convert_member;
@@ -82,6 +82,7 @@ pub(crate) struct Follower {
 enum Command {
     StartPlanning(AdmissionRequest, oneshot::Sender<Result<Reservation>>),
     CheckPlannedQuery(Submission, oneshot::Sender<Result<()>>),
+    StartEarly(Submission, oneshot::Sender<Result<Option<EarlyStart>>>),
     Submit(Submission, Reservation, AcceptSender),
     WaitForOutcome(QueryId, OutcomeSender),
     Cancel(Arc<QueryHeader>, NodeId, OutcomeSender),
@@ -94,7 +95,7 @@ pub(crate) struct ControlHandle {
     commands: mpsc::Sender<Command>,
     /// Holds at most one event for each attempt and each [`Reservation`], which the scheduler limits.
     events: mpsc::UnboundedSender<Event>,
-    recent_manifests: Arc<RecentManifests>,
+    pub(crate) recent_manifests: Arc<RecentManifests>,
     pub(crate) members: Arc<ArcSwap<Vec<Peer>>>,
     pub(crate) state: watch::Receiver<NodeState>,
     /// Apart from `state`, whose frequent changes would wake every waiting client.
@@ -110,6 +111,12 @@ impl ControlHandle {
     /// See [`Scheduler::check_planned_query`].
     pub(crate) async fn check_planned_query(&self, submission: Submission) -> Result<()> {
         self.call(|sender| Command::CheckPlannedQuery(submission, sender)).await
+    }
+
+    /// Admits and starts a query whose snapshots are unconfirmed, unless it must first be accepted.
+    /// [`Self::submit_query`] confirms them.
+    pub(crate) async fn start_early(&self, submission: Submission) -> Result<Option<EarlyStart>> {
+        self.call(|sender| Command::StartEarly(submission, sender)).await
     }
 
     /// Returns once the ledger has a durable record of the query, or with the busy error.
@@ -295,6 +302,9 @@ impl ControlLoop {
             Command::CheckPlannedQuery(submission, sender) => {
                 drop(sender.send(self.scheduler.check_planned_query(Instant::now(), &submission)))
             }
+            Command::StartEarly(submission, sender) => {
+                drop(sender.send(self.start_early(submission)))
+            }
             // The slot is released after the offers, so that the query is always counted.
             Command::Submit(submission, _reservation, sender) => {
                 self.submit_query(submission, sender)
@@ -321,7 +331,22 @@ impl ControlLoop {
         Ok(Reservation { class: request.class, control: self.get_handle() })
     }
 
+    fn start_early(&mut self, submission: Submission) -> Result<Option<EarlyStart>> {
+        if !self.scheduler.expects_small_result(&submission) {
+            return Ok(None);
+        }
+        self.scheduler.check_planned_query(Instant::now(), &submission)?;
+        let (query_id, accept_rule) = (submission.header.query_id, AcceptRule::Unchecked);
+        self.handle_event(Event::Submitted(Submission { accept_rule, ..submission }));
+        Ok(Some(EarlyStart { query_id, control: self.get_handle() }))
+    }
+
     fn submit_query(&mut self, mut submission: Submission, sender: AcceptSender) {
+        let query_id = submission.header.query_id;
+        if self.scheduler.is_unchecked(query_id) {
+            self.waiters.add_accept_waiter(query_id, sender);
+            return self.handle_event(Event::SnapshotsChecked { query_id, are_current: true });
+        }
         if let Err(error) = self.scheduler.check_planned_query(Instant::now(), &submission) {
             return drop(sender.send(Err(error)));
         }
@@ -330,7 +355,7 @@ impl ControlLoop {
         {
             submission.accept_rule = AcceptRule::Immediate;
         }
-        self.waiters.add_accept_waiter(submission.header.query_id, sender);
+        self.waiters.add_accept_waiter(query_id, sender);
         self.handle_event(Event::Submitted(submission));
     }
 

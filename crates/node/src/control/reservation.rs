@@ -1,11 +1,11 @@
-//! A query's slot in the admission queue, while the query is planned.
+//! What a query holds in the scheduler until it is submitted.
 
-use shoal_core::WorkloadClass;
+use shoal_core::{QueryId, WorkloadClass};
 use shoal_scheduler::Event;
 
 use crate::control::ControlHandle;
 
-/// Releases the slot when dropped, so that a planning error or a disconnect does too.
+/// A slot in the admission queue. It is released when dropped, so that a planning error or a disconnect does too.
 pub(crate) struct Reservation {
     pub(crate) class: WorkloadClass,
     pub(crate) control: ControlHandle,
@@ -14,5 +14,19 @@ pub(crate) struct Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.control.send_event(Event::PlanningEnded(self.class));
+    }
+}
+
+/// A query that runs on unconfirmed snapshots. It is discarded when this is dropped, unless it has
+/// been submitted.
+pub(crate) struct EarlyStart {
+    pub(crate) query_id: QueryId,
+    pub(crate) control: ControlHandle,
+}
+
+impl Drop for EarlyStart {
+    fn drop(&mut self) {
+        let Self { query_id, ref control } = *self;
+        control.send_event(Event::SnapshotsChecked { query_id, are_current: false });
     }
 }

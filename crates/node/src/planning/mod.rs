@@ -2,6 +2,7 @@
 
 pub(crate) mod limiter;
 pub(crate) mod metadata;
+pub(crate) mod predictions;
 pub(crate) mod resolver;
 mod view_bindings;
 pub(crate) mod virtual_tables;
@@ -26,6 +27,7 @@ use self::view_bindings::ViewBindings;
 use crate::VirtualTables;
 use crate::forwarding::catalog::CatalogRouter;
 use crate::planning::metadata::Tables;
+use crate::planning::predictions::Predictions;
 use crate::planning::resolver::SnapshotRecorder;
 
 pub(crate) enum PlanSource {
@@ -96,9 +98,11 @@ impl QueryPlanner {
         QueryRequest { session, query, parameters, .. }: &QueryRequest,
         options: &SplitOptions,
         scan_limit_bytes: Option<u64>,
+        predictions: Option<&Predictions>,
         find_graph: impl FnOnce(u128) -> F,
     ) -> Result<PinnedPlan> {
-        let tables = SnapshotRecorder::new(&self.tables, &self.system_catalog, session);
+        let mut tables = SnapshotRecorder::new(&self.tables, &self.system_catalog, session);
+        tables.predictions = predictions;
         let planned = if query.is_catalog_query() {
             Either::Left(self.plan_catalog_query(session, query, parameters).await?)
         } else {

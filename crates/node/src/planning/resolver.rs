@@ -17,6 +17,7 @@ use shoal_sql::{Dialect, Relation, Session, TableName, TableResolver, ViewBindin
 use tokio::sync::OnceCell;
 
 use crate::planning::metadata::Tables;
+use crate::planning::predictions::Predictions;
 
 /// A namespace and a name in it.
 type ObjectName = (String, String);
@@ -26,6 +27,7 @@ pub(crate) struct SnapshotRecorder<'a> {
     tables: &'a Tables,
     system_catalog: &'a Arc<SystemCatalog>,
     session: &'a Session,
+    pub(crate) predictions: Option<&'a Predictions>,
     /// One lookup serves all versions and metadata tables of a table, in all views.
     lookups: Mutex<BTreeMap<ObjectName, Arc<OnceCell<CatalogObject>>>>,
     /// The memory of the metadata in `lookups`.
@@ -50,6 +52,7 @@ impl<'a> SnapshotRecorder<'a> {
             tables,
             system_catalog,
             session,
+            predictions: None,
             lookups,
             pinned_bytes,
             catalog_time,
@@ -67,7 +70,10 @@ impl<'a> SnapshotRecorder<'a> {
             let kept = self.session.get_pinned_objects();
             let object = match kept.and_then(|objects| objects.find_object(&key)) {
                 Some(object) => object,
-                None => self.tables.catalog.pin_object(namespace, name).await?,
+                None => match self.predictions {
+                    Some(predictions) => predictions.pin_object(namespace, name).await?,
+                    None => self.tables.catalog.pin_object(namespace, name).await?,
+                },
             };
             self.tables.catalog.charge_metadata(&object, &mut self.pinned_bytes.lock())?;
             Result::<_>::Ok(kept.map_or(object.clone(), |it| it.insert_object(&key, object)))
@@ -164,7 +170,17 @@ impl TableResolver for SnapshotRecorder<'_> {
         version_hash: u128,
         create: BoxFuture<'_, Result<ViewBinding>>,
     ) -> Result<Arc<ViewBinding>> {
-        self.tables.view_bindings.get_or_create_binding(version_hash, create).await
+        // A binding is permanent, so it must not come from a stale schema.
+        let create = async {
+            let binding = create.await?;
+            match self.predictions {
+                Some(it) if !it.is_refuted() && !it.check_objects().await => {
+                    Err(Error::internal("a view was bound to a stale table"))
+                }
+                _ => Ok(binding),
+            }
+        };
+        self.tables.view_bindings.get_or_create_binding(version_hash, Box::pin(create)).await
     }
 
     fn is_hidden(&self, name: &TableName) -> bool {

@@ -8,7 +8,7 @@ use shoal_ledger::{IdempotencyKey, Lookup, Period, QueryHeader};
 use shoal_monitor::PlanningTimes;
 use shoal_scheduler::{AcceptRule, AdmissionRequest, Progress, Submission};
 
-use crate::control::reservation::Reservation;
+use crate::control::reservation::{EarlyStart, Reservation};
 use crate::control::waiters::Acceptance;
 use crate::sharing::Role;
 use crate::submission::service::NodeService;
@@ -20,6 +20,7 @@ pub(crate) struct PlannedSubmission {
     /// When [`QueryHeader::accepted_at`] was read.
     pub(crate) started_at: Instant,
     pub(crate) role: Role,
+    pub(crate) early_start: Option<EarlyStart>,
 }
 
 /// A submission that has not yet written to the ledger.

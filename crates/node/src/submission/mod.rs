@@ -1,6 +1,7 @@
 //! A client's query from its submission to its result.
 
 pub(crate) mod acceptance;
+mod early_start;
 pub(crate) mod owners;
 pub(crate) mod pages;
 pub(crate) mod profiles;

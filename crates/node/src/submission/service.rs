@@ -35,6 +35,7 @@ use crate::forwarding::queries::Forwarder;
 use crate::memory::guard::is_memory_short;
 use crate::memory::plans::{PlanMemory, PlanningAccount};
 use crate::planning::limiter::NodeLimiter;
+use crate::planning::predictions::Predictions;
 use crate::planning::{PinnedPlan, PlanSource, QueryPlanner};
 use crate::readiness::store_access::StoreAccessChecker;
 use crate::sharing::{QuerySharing, Role, derive_sharing_key};
@@ -111,7 +112,12 @@ impl QueryService for NodeService {
     async fn get_status(&self, user: &str, query_id: QueryId) -> Result<QueryStatus> {
         let request = async {
             self.owners.check_owner(&self.forwarder, user, query_id).await?;
-            Ok(self.describe_progress(user, &self.forwarder.find_query(query_id).await?))
+            match self.control.recent_manifests.find_manifest(query_id) {
+                Some(manifest) => Ok(self.describe_manifest(user, &manifest)),
+                None => {
+                    Ok(self.describe_progress(user, &self.forwarder.find_query(query_id).await?))
+                }
+            }
         };
         self.control.fail_when_isolated(request).await
     }
@@ -240,7 +246,8 @@ impl NodeService {
     pub(crate) async fn explain_locally(&self, request: QueryRequest) -> Result<String> {
         let (planner, options) = (Arc::clone(&self.planner), self.create_split_options(&request));
         let explain = |request| async move {
-            match planner.plan_query(&request, &options, None, |_| ready(None)).await?.source {
+            match planner.plan_query(&request, &options, None, None, |_| ready(None)).await?.source
+            {
                 PlanSource::Planned(stages, _) => Ok(stages.to_string()),
                 PlanSource::Reused(_) => Err(Error::internal("EXPLAIN reused a graph")),
             }
@@ -298,7 +305,13 @@ impl NodeService {
         let reservation = self.control.start_planning(AdmissionRequest { class, user }).await?;
         let is_keyed = key.is_some() || is_forwarded;
         let retention = self.choose_retention(query_id, is_forwarded);
-        let planned = self.plan_submission(request, query_id, is_keyed, retention).await?;
+        // A transaction keeps the objects that its queries pin.
+        let planned = if is_keyed || session.get_pinned_objects().is_some() {
+            self.plan_submission(request, query_id, is_keyed, retention, None, Instant::now())
+                .await?
+        } else {
+            self.plan_during_check(request, query_id).await?
+        };
         drop(planning);
         Ok(Preparation::Planned(Box::new(planned), key, reservation))
     }
@@ -393,16 +406,17 @@ impl NodeService {
         })?
     }
 
-    async fn plan_submission(
+    pub(crate) async fn plan_submission(
         &self,
         request: QueryRequest,
         query_id: QueryId,
         is_keyed: bool,
         retention: Duration,
+        predictions: Option<Arc<Predictions>>,
+        started_at: Instant,
     ) -> Result<PlannedSubmission> {
-        let accepted_at_micros = get_unix_micros();
-        let accepted_at = self.ledger.get_store_time();
-        let started_at = Instant::now();
+        let accepted_at_micros = get_unix_micros() - started_at.elapsed().as_micros() as u64;
+        let accepted_at = self.ledger.get_store_time() - started_at.elapsed();
         let (session, query) = (request.session.clone(), request.query.clone());
         let (planner, options) = (Arc::clone(&self.planner), self.create_split_options(&request));
         let (class, user) = (session.get_workload_class(), derive_user_key(session.get_user()));
@@ -415,8 +429,15 @@ impl NodeService {
                 let (key, role) = (derive_sharing_key(&request, digest, limits), &mut role);
                 async move { sharing.join_queries(key?, role).await }
             };
-            let PinnedPlan { source, catalog_time, snapshots, tables, listing_grants } =
-                planner.plan_query(&request, &options, limits.scan_bytes, find_graph).await?;
+            let PinnedPlan { source, catalog_time, snapshots, tables, listing_grants } = planner
+                .plan_query(
+                    &request,
+                    &options,
+                    limits.scan_bytes,
+                    predictions.as_deref(),
+                    find_graph,
+                )
+                .await?;
             let parameters = request.parameters.iter().map(ToString::to_string).collect();
             let graph = match source {
                 PlanSource::Planned(stages, schema) => {
@@ -455,7 +476,7 @@ impl NodeService {
         let times = PlanningTimes::new(catalog_time, planning_time);
         let accept_rule = if is_keyed { AcceptRule::Keyed } else { AcceptRule::IfSlow };
         let submission = Submission { header: Arc::new(header), graph, accept_rule, planning_time };
-        Ok(PlannedSubmission { submission, times, started_at, role })
+        Ok(PlannedSubmission { submission, times, started_at, role, early_start: None })
     }
 
     fn describe_progress(&self, user: &str, progress: &Progress) -> QueryStatus {

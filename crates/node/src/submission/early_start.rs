@@ -1,0 +1,43 @@
+//! Plans and starts a query while the catalog confirms its snapshots.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use shoal_core::{QueryId, Result};
+use shoal_server::QueryRequest;
+
+use crate::planning::predictions::Predictions;
+use crate::submission::acceptance::PlannedSubmission;
+use crate::submission::service::NodeService;
+
+impl NodeService {
+    /// Returns a query without a key, or its error, for snapshots that were current during the call.
+    /// No plan runs under `query_id` before the call has returned.
+    pub(crate) async fn plan_during_check(
+        &self,
+        request: QueryRequest,
+        query_id: QueryId,
+    ) -> Result<PlannedSubmission> {
+        let predictions = Arc::new(Predictions::new(Arc::clone(&self.planner.tables.catalog)));
+        let started_at = Instant::now();
+        let plan = |request| {
+            let (retention, predictions) = (self.result_retention, Some(Arc::clone(&predictions)));
+            self.plan_submission(request, query_id, false, retention, predictions, started_at)
+        };
+        let mut outcome = plan(request.clone()).await;
+        if let Ok(planned) = &mut outcome
+            && planned.submission.header.followed_key.is_none()
+            && predictions.is_pending()
+        {
+            // Workers would mix the outputs of two plans that have one ID.
+            Arc::make_mut(&mut planned.submission.header).query_id = self.create_query_id();
+            planned.early_start = self.control.start_early(planned.submission.clone()).await?;
+        }
+        if predictions.check_objects().await {
+            return outcome;
+        }
+        // Its role may hold the lock for which the next plan waits.
+        drop(outcome);
+        plan(request).await
+    }
+}
