@@ -1,5 +1,4 @@
-//! Where the functions of Trino and Spark, which are Java's, differ from PostgreSQL's. Only views in
-//! those dialects use them.
+//! Where the functions of Spark, which are Java's, differ from PostgreSQL's, and the checks of views.
 
 use arrow::array::{AsArray, TimestampMicrosecondArray};
 use arrow::compute::cast;
@@ -32,30 +31,13 @@ pub const RENAME_FIELDS: Kernel = Kernel::new("pg.rename_fields", |arguments| {
 });
 
 /// `(float8, float8, literal name) -> float8`: gives NaN or infinity where PostgreSQL fails. A
-/// function of one argument ignores the second. Only `checked %` fails, for a divisor of zero.
+/// function of one argument ignores the second. Only `%` fails, for a divisor of zero.
 pub const COMPUTE_FLOAT: Kernel = Kernel::new("pg.java_math", |arguments| {
-    let compute: fn(f64, f64) -> f64 = match arguments.get_literal(2) {
-        "exp" => |value, _| value.exp(),
-        "ln" => |value, _| value.ln(),
-        "log10" => |value, _| value.log10(),
-        "sqrt" => |value, _| value.sqrt(),
-        "%" | "checked %" => |dividend, divisor| dividend % divisor,
-        // C gives 1 for these.
-        _ => {
-            |base, exponent| match exponent.is_nan() || base.abs() == 1.0 && exponent.is_infinite()
-            {
-                true => f64::NAN,
-                false => base.powf(exponent),
-            }
-        }
-    };
-    let is_checked = arguments.get_literal(2) == "checked %";
-    let clear_nan_sign = |value: f64| if value.is_nan() { value.abs() } else { value };
-    arguments.map_pairs::<Float64Type, Float64Type, Float64Type>(|left, right| {
-        if is_checked && right == 0.0 {
-            return Err(create_division_error());
-        }
-        Ok(clear_nan_sign(compute(left, right)))
+    let name = arguments.get_literal(2);
+    let compute = crate::trino::find_float_function(name);
+    arguments.map_pairs::<Float64Type, Float64Type, Float64Type>(|left, right| match name {
+        "%" if right == 0.0 => Err(create_division_error()),
+        _ => Ok(crate::floats::clear_nan_sign(compute(left, right))),
     })
 });
 
@@ -75,21 +57,14 @@ pub const ADD_INTERVAL: Kernel = Kernel::new("pg.spark_add_interval", |arguments
     })
 });
 
-/// `(text, literal zone, literal rules) -> timestamp[tz]`. The rules are one of those below.
+/// `(text, literal zone) -> timestamp[tz]`, as in Spark.
 pub const PARSE_TIMESTAMP: Kernel = Kernel::new("pg.parse_java_timestamp", |arguments| {
-    let (zone, rules) = (parse_zone(arguments.get_literal(1))?, arguments.get_literal(2));
+    let zone = parse_zone(arguments.get_literal(1))?;
     let zone = matches!(arguments.return_type, DataType::Timestamp(_, Some(_))).then_some(zone);
     let texts = arguments.get_texts(0)?;
-    let parse = |text: Option<&str>| text.map(|it| parse_timestamp(it, zone, rules)).transpose();
+    let parse = |text: Option<&str>| text.map(|it| parse_timestamp(it, zone)).transpose();
     arguments.finish(texts.iter().map(parse).collect::<Result<TimestampMicrosecondArray>>()?)
 });
-/// The argument that selects Spark's rules.
-pub const SPARK_RULES: &str = "spark";
-/// Trino's value keeps its zone, so only one in UTC is equivalent to a `timestamptz`.
-pub const TRINO_RULES: &str = "trino";
-/// For a value of which only the instant is used.
-pub const TRINO_INSTANT_RULES: &str = "trino instant";
-
 /// Those of Java's `ZoneId.SHORT_IDS` that are in use and are not names of the IANA database.
 const SPARK_SHORT_ZONES: [(&str, &str); 8] = [
     ("AST", "America/Anchorage"),
@@ -110,28 +85,20 @@ fn fail_if(arguments: &Arguments, kind: ErrorKind) -> Result<arrow::array::Array
 }
 
 /// Without a `default_zone`, it ignores the zone in `text`.
-fn parse_timestamp(text: &str, default_zone: Option<TimeZone>, rules: &str) -> Result<i64> {
+fn parse_timestamp(text: &str, default_zone: Option<TimeZone>) -> Result<i64> {
     let create_error = || create_datetime_error(ErrorKind::InvalidDatetime, "timestamp", text);
-    let (local, zone_name) =
-        split_timestamp(text.trim(), rules == SPARK_RULES).ok_or_else(create_error)?;
+    let (local, zone_name) = split_timestamp(text.trim()).ok_or_else(create_error)?;
     let zone = match zone_name.trim_start() {
         "" => default_zone,
-        name => default_zone.and(Some(find_zone(name, rules).ok_or_else(create_error)?)),
+        name => default_zone.and(Some(find_zone(name).ok_or_else(create_error)?)),
     };
     let Some(zone) = zone else { return Ok(local) };
-    if rules == TRINO_RULES && zone != TimeZone::UTC {
-        let message = format!(
-            "a view in the dialect of Trino computes with {text:?}, whose zone is not UTC; add a \
-             representation in the dialect \"postgresql\""
-        );
-        return Err(wrap_error(ErrorKind::Unsupported, message));
-    }
     calendar::convert_to_first_instant(local, &zone)
 }
 
 /// Returns the time on the wall clock, and the rest of `text`. Spark lets all fields but the year be
-/// omitted, and cuts the digits beyond microseconds that Trino rounds.
-fn split_timestamp(mut text: &str, is_spark: bool) -> Option<(i64, &str)> {
+/// omitted, and cuts the digits beyond microseconds .
+fn split_timestamp(mut text: &str) -> Option<(i64, &str)> {
     let mut take_digits = |separators: &[char]| {
         let rest = if separators.is_empty() { text } else { text.strip_prefix(separators)? };
         let (digits, rest) =
@@ -149,22 +116,17 @@ fn split_timestamp(mut text: &str, is_spark: bool) -> Option<(i64, &str)> {
     let tenths: i64 = format!("{:0<7.7}", fraction.unwrap_or_default()).parse().ok()?;
     let [month, day, hour, minute, second] = fields;
     let time = NaiveDate::from_ymd_opt(year, month, day)?.and_hms_opt(hour, minute, second)?;
-    let micros = time.and_utc().timestamp() * MICROS_PER_SECOND
-        + (tenths + if is_spark { 0 } else { 5 }) / 10;
-    let is_valid = match is_spark {
-        true => field_count == fields.len() || text.is_empty(),
-        false => matches!(field_count, 2 | 4 | 5),
-    };
-    is_valid.then_some((micros, text))
+    let micros = time.and_utc().timestamp() * MICROS_PER_SECOND + tenths / 10;
+    (field_count == fields.len() || text.is_empty()).then_some((micros, text))
 }
 
 /// An offset is east of Greenwich, also after `GMT` or `UTC`.
-fn find_zone(name: &str, rules: &str) -> Option<TimeZone> {
+fn find_zone(name: &str) -> Option<TimeZone> {
     let offset = ["GMT", "UTC", "UT"].iter().find_map(|prefix| name.strip_prefix(prefix));
     match offset.unwrap_or(name) {
         "" | "Z" => Some(TimeZone::UTC),
         offset if offset.starts_with(['+', '-']) => parse_iso_offset(offset),
-        _ => match SPARK_SHORT_ZONES.iter().find(|it| it.0 == name && rules == SPARK_RULES) {
+        _ => match SPARK_SHORT_ZONES.iter().find(|it| it.0 == name) {
             Some((_, name)) => parse_zone(name).ok(),
             // Any other name that Shoal accepts is a POSIX zone.
             None => matches!(TimeZone::parse(name), Ok(TimeZone::Named(_)))

@@ -7,8 +7,11 @@ use datafusion::execution::SessionStateDefaults;
 use datafusion::logical_expr::{AggregateUDF, ScalarUDF};
 use itertools::Itertools;
 
+use crate::array_tests::wrap_array_test;
+use crate::bounded_functions::bound_function;
 use crate::float_aggregates::replace_float_aggregate;
 use crate::moving_frame::find_moving_variant;
+use crate::text_searches::wrap_text_search;
 use crate::{
     IDENTITY, Kernel, buckets, bytes, characters, collections, constructors, datetime, decimals,
     fallible, floats, foreign, interval, interval_sums, json, like, lists, map_aggregates, nested,
@@ -188,15 +191,24 @@ const KERNELS: &[Kernel] = &[
     volatile::RANDOM_FOR_PAIR,
 ];
 
-/// Returns a scalar function for each kernel.
-pub fn create_functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
-    let kernels = KERNELS.iter().chain(decimals::KERNELS);
-    kernels.map(|kernel| kernel.create_function()).chain([crate::lazy_coalesce::create_function()])
+fn list_kernels() -> impl Iterator<Item = Kernel> {
+    KERNELS.iter().chain(decimals::KERNELS).chain(crate::trino::list_kernels()).copied()
+}
+
+/// Returns DataFusion's scalar functions with their limits, and a function for each kernel.
+pub fn create_functions() -> Vec<Arc<ScalarUDF>> {
+    let mut functions = SessionStateDefaults::default_scalar_functions();
+    functions.iter_mut().for_each(bound_function);
+    functions.iter_mut().for_each(wrap_array_test);
+    functions.iter_mut().for_each(wrap_text_search);
+    functions.extend(list_kernels().map(Kernel::create_function));
+    functions.push(crate::lazy_coalesce::create_function());
+    functions
 }
 
 /// Returns the kernel called `name`.
 pub fn find_kernel(name: &str) -> Option<Kernel> {
-    KERNELS.iter().chain(decimals::KERNELS).copied().find(|kernel| kernel.get_name() == name)
+    list_kernels().find(|kernel| kernel.get_name() == name)
 }
 
 /// Returns DataFusion's aggregates and Shoal's. A function replaces an earlier one of the same name.

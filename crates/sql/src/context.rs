@@ -8,9 +8,6 @@ use datafusion::prelude::SessionConfig;
 use shoal_core::TestSwitch;
 
 use crate::optimize::rules;
-use shoal_functions::array_tests::wrap_array_test;
-use shoal_functions::bounded_functions::bound_function;
-use shoal_functions::text_searches::wrap_text_search;
 
 /// The size of record batches under [`TestSwitch::TinyTasks`]. No bitmap word is this long.
 const TINY_BATCH_ROW_COUNT: usize = 13;
@@ -23,10 +20,7 @@ static SHARED_STATE: LazyLock<SessionState> = LazyLock::new(|| {
         .with_analyzer_rules(rules::create_analyzer_rules())
         .with_optimizer_rules(rules::create_logical_rules())
         .with_physical_optimizer_rules(rules::create_physical_rules());
-    builder.scalar_functions().iter_mut().flatten().for_each(bound_function);
-    builder.scalar_functions().iter_mut().flatten().for_each(wrap_array_test);
-    builder.scalar_functions().iter_mut().flatten().for_each(wrap_text_search);
-    builder.scalar_functions().get_or_insert_default().extend(shoal_functions::create_functions());
+    *builder.scalar_functions() = Some(shoal_functions::create_functions());
     *builder.aggregate_functions() = Some(shoal_functions::create_aggregates());
     builder
         .window_functions()

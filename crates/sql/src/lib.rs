@@ -36,3 +36,4 @@ pub use tables::views::binding::ViewBinding;
 pub use tables::views::{View, ViewText};
 pub use tables::{Relation, TableName, TableResolver};
 pub use types::Reference;
+pub use types::trino::list_function_names as list_trino_functions;

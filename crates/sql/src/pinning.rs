@@ -28,11 +28,19 @@ pub(crate) async fn pin_tables(
     create_typer: &TyperFactory<'_>,
     resolver: &dyn TableResolver,
 ) -> Result<TableSources> {
-    let pinner = Pinner { session, create_typer, resolver, view_count: AtomicUsize::new(0) };
+    let pinner = Pinner {
+        dialect: query.get_dialect(),
+        session,
+        create_typer,
+        resolver,
+        view_count: AtomicUsize::new(0),
+    };
     pinner.pin_query(query, Scope { dialect: query.get_dialect(), ..Scope::STATEMENT }).await
 }
 
 struct Pinner<'a> {
+    /// That of the statement.
+    dialect: Dialect,
     session: &'a Session,
     create_typer: &'a TyperFactory<'a>,
     resolver: &'a dyn TableResolver,
@@ -249,6 +257,7 @@ impl Pinner<'_> {
         scope: &Scope,
     ) -> DataFusionResult<TableVersion> {
         let mut typer = (self.create_typer)()?;
+        typer.statement_dialect = self.dialect;
         typer.set_dialect(scope.dialect)?;
         Binder::new(typer, &TableSources::default()).bind_version(clause)
     }

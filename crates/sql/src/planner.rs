@@ -12,6 +12,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use itertools::{Either, Itertools};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_functions::deadline::run_with_timeout;
+use shoal_functions::trino::types::TYPE_KEY;
 
 use crate::bind::{Binder, BoundQuery, OutputColumn};
 use crate::context::get_shared_state;
@@ -220,6 +221,12 @@ async fn run_with_limits<T, F: Future<Output = Result<T>>>(
 
 fn name_result_columns(schema: &Schema, columns: &[OutputColumn]) -> SchemaRef {
     let fields = schema.fields().iter().zip(columns);
-    let fields = fields.map(|(field, column)| field.as_ref().clone().with_name(&column.name));
+    let fields = fields.map(|(field, column)| {
+        let mut field = field.as_ref().clone().with_name(&column.name);
+        if let Some(trino_type) = &column.value.sql_type.trino_type {
+            field.metadata_mut().insert(TYPE_KEY.to_owned(), trino_type.encode());
+        }
+        field
+    });
     Arc::new(Schema::new(fields.collect_vec()))
 }

@@ -109,6 +109,8 @@ def read_view(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[...
         ("spark", "SELECT z FROM (SELECT 5 AS id, id + 1 AS z FROM t)", "int", "8"),
         ("trino", "nan > 1 OR nan >= revenue OR 1 < nan OR nan = nan", "boolean", "False"),
         ("trino", "nan <> nan AND revenue > 1 AND revenue = revenue", "boolean", "True"),
+        ("trino", "CASE charge WHEN 12345.67 THEN 1 END", "int", "1"),
+        ("trino", "date(CAST(zoned AS timestamp(6) with time zone))", "date", "2024-07-05"),
         ("trino", "nan > nothing", "boolean", "None"),
     ],
 )
@@ -144,9 +146,6 @@ def test_rollup_of_no_rows_has_no_row_in_spark(read_view):
         ("spark", "tags.Mode", "string", "a map key after a dot"),
         ("spark", "id NOT IN (SELECT nothing FROM t)", "boolean", "IN with a subquery"),
         ("spark", "hour(zoned)", "int", "extract is not defined"),
-        ("trino", "CASE charge WHEN 0.1 THEN 1 END", "int", "with real"),
-        ("trino", "0.1 BETWEEN charge AND 1", "boolean", "with real"),
-        ("trino", "date(CAST(zoned AS timestamp(6) with time zone))", "date", "zone is not UTC"),
         ("trino", "regexp_extract(zoned, '[[:alpha:]]+')", "string", "POSIX class"),
         ("trino", "max(nan)", "double", "NaN"),
         ("trino", "nan IN (SELECT nan FROM t)", "boolean", "NaN"),

@@ -125,16 +125,16 @@ fn get_type_name(value: &RawValue) -> &'static str {
     }
 }
 
-fn quote_string(text: &str) -> String {
+pub(crate) fn quote_string(text: &str) -> String {
     serde_json::Value::from(text).to_string()
 }
 
-fn parse_json(text: &str) -> Result<&RawValue> {
+pub(crate) fn parse_json(text: &str) -> Result<&RawValue> {
     serde_json::from_str(text).map_err(|_| create_input_error("json", text))
 }
 
 /// Returns the members in their order, including those with the same key.
-fn list_members(value: &RawValue) -> Option<Vec<(String, &RawValue)>> {
+pub(crate) fn list_members(value: &RawValue) -> Option<Vec<(String, &RawValue)>> {
     struct MemberVisitor;
 
     impl<'a> Visitor<'a> for MemberVisitor {
@@ -152,7 +152,7 @@ fn list_members(value: &RawValue) -> Option<Vec<(String, &RawValue)>> {
     serde_json::Deserializer::from_str(value.get()).deserialize_map(MemberVisitor).ok()
 }
 
-fn list_elements(value: &RawValue) -> Option<Vec<&RawValue>> {
+pub(crate) fn list_elements(value: &RawValue) -> Option<Vec<&RawValue>> {
     serde_json::from_str(value.get()).ok()
 }
 
@@ -176,7 +176,7 @@ fn follow_path<'a, 'b>(
 }
 
 /// Parses `$` followed by any of `.key`, `[index]`, `["key"]` and `['key']`.
-fn parse_path(path: &str) -> Result<Vec<&str>> {
+pub(crate) fn parse_path(path: &str) -> Result<Vec<&str>> {
     let parse = || {
         let (mut steps, mut rest) = (Vec::new(), path.strip_prefix('$')?);
         while !rest.is_empty() {

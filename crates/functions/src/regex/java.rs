@@ -26,15 +26,15 @@ pub const EXTRACT_ALL: Kernel = Kernel::new("pg.regexp_extract_all", |arguments|
     Ok(Arc::new(results.finish()))
 });
 
-struct Pattern {
-    regex: Regex,
+pub(crate) struct Pattern {
+    pub(crate) regex: Regex,
     tester: Tester,
     /// Java's `$` also matches before a final newline, which needs a lookahead.
     has_end_anchor: bool,
 }
 
 impl Pattern {
-    fn compile(source: &str) -> Result<Self> {
+    pub(crate) fn compile(source: &str) -> Result<Self> {
         let (mut pattern, mut characters) = (String::new(), source.chars().peekable());
         let (mut class_depth, mut has_end_anchor) = (0_usize, false);
         while let Some(character) = characters.next() {
@@ -59,6 +59,21 @@ impl Pattern {
         let regex = Regex::builder().build_from_hir(&tree).map_err(create_pattern_error)?;
         let tester = Tester::new(&pattern, count_positions(&tree));
         Ok(Self { regex, tester, has_end_anchor: has_end_anchor && !source.starts_with("(?m)") })
+    }
+
+    /// Passes the matches in `text` to `consume`.
+    pub(crate) fn apply<T>(
+        &self,
+        text: &str,
+        consume: impl FnOnce(&mut dyn Iterator<Item = Captures>) -> T,
+    ) -> Result<T> {
+        if self.has_end_anchor && text.ends_with('\n') {
+            return Err(create_pattern_error(
+                r"$ on text that ends with a newline; use \z or (?m)",
+            ));
+        }
+        let result = consume(&mut self.find_matches(text));
+        self.tester.take_error().map(|()| result)
     }
 
     /// Unlike the library's iterator, yields an empty match that directly follows another match.
@@ -102,13 +117,8 @@ fn for_each_row(
         };
         if number >= pattern.regex.captures_len() {
             return Err(create_pattern_error(format!("there is no group {number}")));
-        } else if pattern.has_end_anchor && text.ends_with('\n') {
-            return Err(create_pattern_error(
-                r"$ on text that ends with a newline; use \z or (?m)",
-            ));
         }
         let get_group = |captures: Captures| captures.get_group(number).map(|span| &text[span]);
-        visit(Some(&mut pattern.find_matches(text).map(get_group)));
-        pattern.tester.take_error()
+        pattern.apply(text, |matches| visit(Some(&mut matches.map(get_group))))
     })
 }

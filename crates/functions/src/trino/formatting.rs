@@ -4,6 +4,7 @@ use std::fmt::LowerExp;
 
 use datafusion::common::{Result, internal_err};
 
+use super::datetime::round_time;
 use super::types::TrinoType;
 use super::value::Value;
 use super::zones::Zone;
@@ -11,7 +12,12 @@ use crate::calendar::{MICROS_PER_DAY, MICROS_PER_SECOND, convert_to_local, split
 
 /// Returns the result of the cast to `varchar` of `value`, which is not NULL.
 pub(super) fn format_scalar(value: &Value, value_type: &TrinoType) -> Result<String> {
-    let integer = value.as_integer();
+    let integer = match *value_type {
+        TrinoType::Time(precision)
+        | TrinoType::Timestamp(precision)
+        | TrinoType::TimestampTz(precision, _) => round_time(value.as_integer(), precision),
+        _ => value.as_integer(),
+    };
     Ok(match (value_type, value) {
         (_, Value::Boolean(value)) => value.to_string(),
         (TrinoType::Real, &Value::Float(value)) => format_scientific(value as f32, 6),

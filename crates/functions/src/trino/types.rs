@@ -315,7 +315,12 @@ impl<'a, I: Iterator<Item = &'a str> + Clone> TypeParser<'_, I> {
             return Some((None, field_type));
         }
         self.words = start;
-        let name = self.words.next()?.trim_matches('"').to_owned();
+        let name = self.words.next()?;
+        let name = if name.starts_with('"') {
+            name.trim_matches('"').to_owned()
+        } else {
+            name.to_lowercase()
+        };
         Some((Some(name), self.parse_type(depth)?))
     }
 

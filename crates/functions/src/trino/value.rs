@@ -161,10 +161,7 @@ impl Value {
     /// Trino's `=`, which is NULL if only a NULL part leaves it open, and false for NaN.
     pub(super) fn test_equality(&self, other: &Self) -> Option<bool> {
         let test_all = |tests: &mut dyn Iterator<Item = Option<bool>>| {
-            tests.fold(Some(true), |all, next| match (all, next) {
-                (Some(false), _) | (_, Some(false)) => Some(false),
-                _ => all.and(next),
-            })
+            tests.min_by_key(|it| it.map_or(1, |it| 2 * u8::from(it))).unwrap_or(Some(true))
         };
         match (self, other) {
             (Self::Null, _) | (_, Self::Null) => None,

@@ -95,7 +95,10 @@ impl Binder<'_> {
                 let join = grow_stack(|| self.bind_joins(table_with_joins))?;
                 return alias.iter().try_fold(join, rename_join);
             }
-            _ => return self.translate_function_factor(factor),
+            _ if self.typer.dialect == Dialect::Spark => {
+                return Err(Dialect::Spark.wrap_refusal("a table function or PIVOT"));
+            }
+            _ => return self.bind_function_factor(factor),
         };
         if let Some(sample) = sample {
             let condition = random().lt(lit(parse_percentage(sample)? / 100.0));

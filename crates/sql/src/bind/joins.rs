@@ -124,7 +124,7 @@ impl Binder<'_> {
             let left = self.take_join_column(&mut left, name, "left")?;
             let right = self.take_join_column(&mut right, name, "right")?.value;
             let condition =
-                self.typer.bind_comparison(left.value.clone(), Operator::Eq, right.clone());
+                self.typer.compare_in_dialect(left.value.clone(), Operator::Eq, right.clone());
             conditions.push(condition?.expr);
             columns.push(OutputColumn {
                 value: self.merge_values(left.value, right, join_type)?,
@@ -160,13 +160,17 @@ impl Binder<'_> {
 
     /// The result is an expression, so that it is the same grouping key as the column that it copies.
     fn merge_values(&self, left: Bound, right: Bound, join_type: JoinType) -> Result<Bound> {
-        let sql_type = self.typer.find_common_type(&[&left, &right], "USING")?;
+        let sql_type = self.typer.find_column_type(&[&left, &right], "USING")?;
         let has_left_type = left.sql_type.data_type == sql_type.data_type;
         let has_right_type = right.sql_type.data_type == sql_type.data_type;
-        let (left, right) =
-            (self.typer.coerce(left, &sql_type)?, self.typer.coerce(right, &sql_type)?);
+        let (left, right) = (
+            self.typer.coerce_column(left, &sql_type)?,
+            self.typer.coerce_column(right, &sql_type)?,
+        );
         match join_type {
-            JoinType::Full => self.typer.bind_coalesce(vec![left, right]),
+            JoinType::Full => {
+                self.typer.bind_coalesce(vec![left, right]).map(|it| Bound { sql_type, ..it })
+            }
             JoinType::Right => Ok(right),
             JoinType::Inner if has_right_type && !has_left_type => Ok(right),
             _ => Ok(left),

@@ -7,7 +7,7 @@
 mod calls;
 mod columns;
 mod ctes;
-mod dialect;
+
 mod expression;
 mod from;
 mod grouping;
@@ -22,8 +22,10 @@ mod scope;
 mod select;
 mod set_operations;
 mod set_returning;
+mod spark;
 mod table_functions;
 mod tables;
+mod trino;
 mod views;
 mod windows;
 
@@ -39,10 +41,11 @@ use shoal_functions::error::wrap_error;
 pub(crate) use self::calls::CallKind;
 use self::columns::Namespace;
 use self::ctes::Ctes;
-use self::dialect::PendingOperands;
 pub(crate) use self::query::BoundQuery;
 pub(crate) use self::scope::OutputColumn;
 use self::scope::{Clause, Scope};
+use self::spark::PendingOperands;
+use self::trino::Environment;
 use crate::Query;
 use crate::dialects::Dialect;
 use crate::optimize::project_volatile_calls;
@@ -66,6 +69,7 @@ pub(crate) struct Binder<'a> {
     pending_operands: PendingOperands,
     /// The arguments of the function whose SQL definition is being bound.
     template_arguments: Option<Vec<Bound>>,
+    environment: Environment,
 }
 
 impl<'a> Binder<'a> {
@@ -83,13 +87,20 @@ impl<'a> Binder<'a> {
             view_count: 0,
             pending_operands: PendingOperands::default(),
             template_arguments: None,
+            environment: Environment::default(),
         }
     }
 
     /// Binds the outermost query. Its plan has exactly the result's columns.
     pub(crate) fn bind_statement(&mut self, query: &Query) -> Result<BoundQuery> {
+        self.typer.statement_dialect = query.get_dialect();
         self.typer.set_dialect(query.get_dialect())?;
-        let query = self.bind_result_query(&query.0.tree)?;
+        let mut query = self.bind_result_query(&query.0.tree)?;
+        for (index, column) in
+            query.columns.iter_mut().enumerate().filter(|it| it.1.name.is_empty())
+        {
+            column.name = format!("_col{index}");
+        }
         let values = query.list_values().into_iter().map(|it| self.typer.convert_result_column(it));
         let values = values.try_collect()?;
         let BoundQuery { plan, columns } = self.project_query(query, values)?;

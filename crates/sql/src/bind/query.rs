@@ -18,6 +18,7 @@ use shoal_functions::error::wrap_error;
 
 use super::scope::Clause;
 use super::{Binder, OutputColumn};
+use crate::dialects::Dialect;
 use crate::optimize::plans::{create_projection, grow_stack, list_columns, name_expression};
 use crate::types::{Bound, create_unsupported_error};
 
@@ -153,16 +154,17 @@ impl Binder<'_> {
         let (mut fields, mut columns) = (Vec::new(), Vec::new());
         for position in 1..=width {
             let cells = rows.iter_mut().filter_map(Iterator::next).collect_vec();
-            let sql_type = self.typer.find_common_type(&cells.iter().collect_vec(), "VALUES")?;
+            let sql_type = self.typer.find_column_type(&cells.iter().collect_vec(), "VALUES")?;
             let mut is_nullable = false;
             for (row, cell) in values.iter_mut().zip(cells) {
-                let expr = self.typer.coerce(cell, &sql_type)?.expr;
+                let expr = self.typer.coerce_column(cell, &sql_type)?.expr;
                 is_nullable |= expr.as_literal().is_none_or(|value| value.is_null());
                 row.push(expr);
             }
             let name = format!("column{position}");
             fields.push(Field::new(&name, sql_type.data_type.clone(), is_nullable));
-            columns.push(OutputColumn::new(&name, Bound { expr: ident(&name), sql_type }));
+            let sql_name = if self.typer.dialect == Dialect::Trino { "" } else { &name };
+            columns.push(OutputColumn::new(sql_name, Bound { expr: ident(&name), sql_type }));
         }
         let schema = Arc::new(DFSchema::from_unqualified_fields(fields.into(), HashMap::new())?);
         Ok(BoundQuery { plan: LogicalPlan::Values(Values { schema, values }), columns })

@@ -92,7 +92,7 @@ impl Binder<'_> {
         check_recursive_term(&second.plan, &scan)?;
         let exprs = first.columns.iter().zip(second.list_values()).map(|(column, value)| {
             let (expected, actual) = (&column.value.sql_type, &value.sql_type);
-            let common = self.typer.find_common_type(&[&column.value, &value], "UNION")?.kind;
+            let common = self.typer.find_column_type(&[&column.value, &value], "UNION")?.kind;
             if common != expected.kind && !(common.is_numeric() && expected.kind.is_numeric()) {
                 let message = format!(
                     "column {:?} of a recursive query has type {expected} in the first operand but \
@@ -120,7 +120,7 @@ impl Binder<'_> {
         sql_type: &SqlType,
         is_distinct: bool,
     ) -> Result<Bound> {
-        let value = self.typer.coerce(value, sql_type)?;
+        let value = self.typer.coerce_column(value, sql_type)?;
         // `UNION` compares the bytes of its rows, so a `numeric` loses its trailing zeros.
         let key = if is_distinct && sql_type.kind == Kind::Numeric {
             get_equality_key(&value)?

@@ -151,6 +151,10 @@ impl Scope {
         column
     }
 
+    pub(super) fn find_column_type(&self, column: &Column) -> Option<&DataType> {
+        self.fields.get(column).map(|field| field.data_type())
+    }
+
     pub(super) fn has_column(&self, column: &Column) -> bool {
         self.fields.contains_key(column)
     }

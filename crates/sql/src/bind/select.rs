@@ -18,6 +18,7 @@ use super::resolution::list_visible_columns;
 use super::scope::Clause;
 use super::views::origins::check_column_set;
 use super::{Binder, OutputColumn, create_invalid_error};
+use crate::dialects::Dialect;
 use crate::optimize::plans::add_filter;
 use crate::parse::{get_expanded_row, get_item_name};
 use crate::types::create_unsupported_error;
@@ -80,7 +81,10 @@ impl Binder<'_> {
                     self.list_row_columns(row)?
                 }
                 SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
-                    let name = get_item_name(item).unwrap_or_default();
+                    // In Trino's dialect, each item that has a name has an alias.
+                    let is_named = self.typer.dialect != Dialect::Trino
+                        || matches!(item, SelectItem::ExprWithAlias { .. });
+                    let name = get_item_name(item).filter(|_| is_named).unwrap_or_default();
                     vec![OutputColumn::new(name, self.bind_expr(expr)?)]
                 }
                 SelectItem::Wildcard(_) if select.from.is_empty() => {

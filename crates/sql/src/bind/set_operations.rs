@@ -55,9 +55,9 @@ impl Binder<'_> {
         check_column_counts(&left, &right, operator)?;
         let (mut left_values, mut right_values) = (Vec::new(), Vec::new());
         for (left, right) in left.list_values().into_iter().zip(right.list_values()) {
-            let sql_type = self.typer.find_common_type(&[&left, &right], operator)?;
-            left_values.push(self.typer.coerce(left, &sql_type)?);
-            right_values.push(self.typer.coerce(right, &sql_type)?);
+            let sql_type = self.typer.find_column_type(&[&left, &right], operator)?;
+            left_values.push(self.typer.coerce_column(left, &sql_type)?);
+            right_values.push(self.typer.coerce_column(right, &sql_type)?);
         }
         Ok([self.project_query(left, left_values)?, self.project_query(right, right_values)?])
     }

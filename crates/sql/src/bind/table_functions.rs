@@ -18,8 +18,10 @@ use shoal_functions::series;
 
 use super::from::{BoundRelation, rename_columns};
 use super::scope::Clause;
+use super::trino::expand_unnested_row;
 use super::{Binder, BoundQuery, OutputColumn};
 use crate::context::get_shared_state;
+use crate::dialects::Dialect;
 use crate::optimize::plans::{add_filter, list_columns};
 use crate::parse::{fold_identifier, fold_object_name};
 use crate::types::{
@@ -81,7 +83,9 @@ impl Binder<'_> {
         // A struct gives a column for each field, unless the alias has one name for it.
         let name_count = alias.map_or(0, |alias| alias.columns.len());
         let has_one_array = item.columns.len() == 1 + usize::from(has_ordinality);
-        if name_count > item.columns.len() || name_count == 0 && has_one_array {
+        if self.typer.dialect == Dialect::Trino {
+            item.columns = item.columns.drain(..).flat_map(expand_unnested_row).collect();
+        } else if name_count > item.columns.len() || name_count == 0 && has_one_array {
             let expand =
                 |it: OutputColumn| OutputColumn::expand_row(&it.value).unwrap_or_else(|| vec![it]);
             item.columns = item.columns.drain(..).flat_map(expand).collect();
@@ -103,8 +107,13 @@ impl Binder<'_> {
             let start = ast::Expr::value(ast::Value::Number("0".to_owned(), false));
             arguments.to_mut().insert(0, FunctionArg::Unnamed(FunctionArgExpr::Expr(start)));
         }
-        let arrays = self
-            .bind_table_function(if function == RANGE { SERIES } else { function }, &arguments)?;
+        let arrays = match self.typer.dialect {
+            Dialect::Trino => self.bind_unnested_arrays(function, &arguments)?,
+            _ => self.bind_table_function(
+                if function == RANGE { SERIES } else { function },
+                &arguments,
+            )?,
+        };
         let mut arrays = arrays.ok_or_else(|| {
             let message = format!("table function {function:?} does not exist");
             wrap_error(ErrorKind::UndefinedFunction, message)

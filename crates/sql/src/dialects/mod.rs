@@ -37,6 +37,10 @@ impl Dialect {
 
     /// Creates the error for a `construct` that has no known equivalent.
     pub(crate) fn create_refusal(self, construct: impl fmt::Display) -> Error {
+        if self == Self::Trino {
+            let message = format!("{construct} is not supported in Trino's dialect");
+            return Error::new(ErrorKind::Unsupported, message);
+        }
         let message = format!(
             "it is in the dialect of {self:?}, in which {construct} may have another meaning; \
              add a representation in the dialect \"postgresql\""

@@ -5,14 +5,15 @@ use std::mem;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, Ident, ObjectName, OrderByKind, OrderBySort, SelectItem, SetExpr, VisitorMut,
+    self, Expr, Ident, ObjectName, OrderByKind, OrderBySort, SelectItem, SetExpr, TableFactor,
+    VisitorMut,
 };
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use shoal_core::{Error, Result};
 use shoal_traversal::{VisitMut, visit_expressions};
 
-use super::Dialect::{self, Postgres, Spark};
-use super::spark;
+use super::Dialect::{self, Postgres, Spark, Trino};
+use super::{KEPT_CASE, spark};
 
 impl Dialect {
     /// Gives `tokens` PostgreSQL's quotes.
@@ -56,6 +57,11 @@ impl VisitorMut for Translator {
     type Break = Error;
 
     fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
+        if self.dialect == Trino {
+            let ctes = query.with.iter_mut().flat_map(|with| &mut with.cte_tables);
+            ctes.for_each(|cte| keep_column_case(&mut cte.alias));
+            return ControlFlow::Continue(());
+        }
         let ctes = query.with.iter().flat_map(|with| &with.cte_tables);
         self.cte_names.extend(ctes.map(|cte| cte.alias.name.value.to_lowercase()));
         find_alias_in_sort_expression(query).map_break(|name| {
@@ -66,6 +72,21 @@ impl VisitorMut for Translator {
     fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
         if self.dialect == Spark {
             spark::translate_grouping(select);
+        } else {
+            select.projection.iter_mut().for_each(name_select_item);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        if let (
+            Trino,
+            TableFactor::Table { alias: Some(alias), .. }
+            | TableFactor::Derived { alias: Some(alias), .. }
+            | TableFactor::UNNEST { alias: Some(alias), .. },
+        ) = (self.dialect, factor)
+        {
+            keep_column_case(alias);
         }
         ControlFlow::Continue(())
     }
@@ -97,7 +118,7 @@ impl VisitorMut for Translator {
 
     /// Quotes do not make a name case-sensitive.
     fn pre_visit_ident(&mut self, name: &mut Ident) -> ControlFlow<Error> {
-        if !self.is_in_table_name {
+        if !self.is_in_table_name && name.quote_style != Some(KEPT_CASE) {
             name.value = name.value.to_lowercase();
         }
         ControlFlow::Continue(())
@@ -111,7 +132,39 @@ impl VisitorMut for Translator {
     }
 }
 
-/// Breaks at a name that Trino and Spark would take for an output column, and Shoal for an input.
+/// Trino's result has the spelling that the query gives a column.
+fn keep_column_case(alias: &mut ast::TableAlias) {
+    alias.columns.iter_mut().for_each(|column| column.name.quote_style = Some(KEPT_CASE));
+}
+
+/// Gives `item` an alias in its original case, if it has a name in Trino.
+fn name_select_item(item: &mut SelectItem) {
+    match item {
+        SelectItem::ExprWithAlias { alias, .. } if alias.quote_style != Some('\'') => {
+            alias.quote_style = Some(KEPT_CASE)
+        }
+        SelectItem::UnnamedExpr(expr) if let Some(name) = find_column_name(expr) => {
+            let alias = Ident::with_quote(KEPT_CASE, name);
+            *item = SelectItem::ExprWithAlias {
+                expr: mem::replace(expr, Expr::value(ast::Value::Null)),
+                alias,
+            };
+        }
+        _ => {}
+    }
+}
+
+fn find_column_name(expr: &Expr) -> Option<String> {
+    let name = match expr {
+        Expr::Nested(inner) => return find_column_name(inner),
+        Expr::Identifier(name) if !name.value.eq_ignore_ascii_case("current_schema") => name,
+        Expr::CompoundIdentifier(parts) => parts.last()?,
+        _ => return None,
+    };
+    Some(name.value.clone())
+}
+
+/// Breaks at a name that Spark would take for an output column, and Shoal for an input.
 fn find_alias_in_sort_expression(query: &ast::Query) -> ControlFlow<Ident> {
     let (SetExpr::Select(select), Some(OrderByKind::Expressions(keys))) =
         (&*query.body, query.order_by.as_ref().map(|order_by| &order_by.kind))

@@ -49,7 +49,7 @@ pub(crate) use self::mentions::{
 pub use self::prepared::substitute_parameters;
 use self::statement::ParsedQuery;
 pub use self::statement::{CopyFormat, CopyOptions, CursorCommand, Query, Reattach, Statement};
-pub(crate) use self::time_travel::states_zone;
+
 pub(crate) use self::tokens::{COLLATIONS, get_expanded_row, is_distinct_marker, split_using_list};
 pub(crate) use self::trino::get_type_text;
 pub(crate) use self::views::{ViewQuery, parse_view_query};

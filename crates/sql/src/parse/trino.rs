@@ -1,8 +1,9 @@
 //! What Trino's grammar has beyond PostgreSQL's.
 
 use datafusion::sql::sqlparser::ast::{
-    CastKind, DataType, Expr, Ident, LambdaFunction, LambdaFunctionParameter, LambdaSyntax,
-    OneOrManyWithParens, TypedString,
+    CastKind, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
+    FunctionArguments, Ident, LambdaFunction, LambdaFunctionParameter, LambdaSyntax,
+    OneOrManyWithParens, TypedString, Value,
 };
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
@@ -33,6 +34,8 @@ const LITERAL_TYPES: [&str; 17] = [
     "varbinary",
     "varchar",
 ];
+
+const JSON_FUNCTIONS: [&str; 3] = ["json_exists", "json_query", "json_value"];
 
 /// Numbers the parameters of one statement, and respells what the parser lacks.
 pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
@@ -122,8 +125,38 @@ pub(super) fn parse_prefix(parser: &mut Parser) -> Option<Result<Expr, ParserErr
                 Expr::TypedString(TypedString { data_type, value, uses_odbc_syntax: false })
             })
         }
+        [name, Token::LParen] if JSON_FUNCTIONS.iter().any(|it| is_word(name, it)) => {
+            parse_json_call(parser)
+        }
         _ => return None,
     })
+}
+
+/// Parses a function of SQL/JSON as a call whose third argument is the text of its other clauses.
+fn parse_json_call(parser: &mut Parser) -> Result<Expr, ParserError> {
+    let name = parser.parse_identifier()?;
+    parser.advance_token();
+    let input = parser.parse_expr()?;
+    let _ = parser.parse_keywords(&[Keyword::FORMAT, Keyword::JSON]);
+    parser.expect_token(&Token::Comma)?;
+    let path = Expr::Value(parser.parse_value()?);
+    let clauses = Expr::value(Value::SingleQuotedString(read_to_parenthesis(parser)?));
+    let args =
+        [input, path, clauses].map(|it| FunctionArg::Unnamed(FunctionArgExpr::Expr(it))).into();
+    Ok(Expr::Function(Function {
+        name: vec![name].into(),
+        uses_odbc_syntax: false,
+        parameters: FunctionArguments::None,
+        args: FunctionArguments::List(FunctionArgumentList {
+            duplicate_treatment: None,
+            args,
+            clauses: Vec::new(),
+        }),
+        filter: None,
+        null_treatment: None,
+        over: None,
+        within_group: Vec::new(),
+    }))
 }
 
 fn is_at_lambda(parser: &Parser) -> bool {

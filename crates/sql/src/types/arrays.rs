@@ -156,6 +156,11 @@ impl Typer {
 
     /// Binds DataFusion's function `name`, which finds its second argument, or the elements of that, in an array.
     pub(super) fn bind_array_search(&self, name: &str, mut arguments: Vec<Bound>) -> Result<Bound> {
+        if name == "array_position"
+            && arguments[0].expr.as_literal().is_some_and(ScalarValue::is_null)
+        {
+            return Bound::create_null(&DataType::UInt64);
+        }
         refuse_searched_type(arguments[0].get_type())?;
         if name != "array_has" {
             refuse_dimensions(name, &arguments[0])?;

@@ -113,13 +113,16 @@ impl Bound {
 
     pub(super) fn get_field(&self, (index, field): (usize, &FieldRef)) -> Self {
         let expr = match self.get_constructor_arguments() {
-            Some(arguments) if let Expr::Literal(value, _) = &arguments[index] => {
+            Some(arguments)
+                if let (Expr::Literal(value, _), None) =
+                    (&arguments[index], &self.sql_type.trino_type) =>
+            {
                 return Self::from_value(value.clone());
             }
             Some(arguments) => arguments[index].clone(),
             None => call_builtin("get_field", vec![self.expr.clone(), lit(field.name())]),
         };
-        Self { expr, sql_type: SqlType::from_field(field) }
+        Self { expr, sql_type: self.sql_type.get_part_type(index, field) }
     }
 
     pub(super) fn get_constructor_arguments(&self) -> Option<&[Expr]> {

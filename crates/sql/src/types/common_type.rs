@@ -161,6 +161,19 @@ impl Typer {
     /// Returns a column of the statement's result as clients receive it. JSON is text, `char(n)` is
     /// padded, and Arrow's extension type tells `uuid` from bytes.
     pub(crate) fn convert_result_column(&self, value: Bound) -> Result<Bound> {
+        if self.dialect != Dialect::Trino {
+            return self.convert_for_clients(value);
+        }
+        let trino_type = value.get_trino_type();
+        let mut column = match self.convert_trino_result(value)? {
+            value if value.get_type().is_null() => self.convert_operand(value, TEXT)?,
+            value => self.convert_for_clients(value)?,
+        };
+        column.sql_type.trino_type = Some(Arc::new(trino_type));
+        Ok(column)
+    }
+
+    fn convert_for_clients(&self, value: Bound) -> Result<Bound> {
         if let Modifier::Padded(length) = value.sql_type.modifier {
             return call_function("rpad", vec![value, Bound::from_value((length as i64).into())]);
         }

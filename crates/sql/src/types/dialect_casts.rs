@@ -1,15 +1,15 @@
-//! The casts, explicit and implicit, in which Trino and Spark differ from PostgreSQL.
+//! The casts, explicit and implicit, in which Spark differs from PostgreSQL.
 
 use arrow::datatypes::DataType;
 use datafusion::common::Result;
-use datafusion::logical_expr::{Expr, lit};
+use datafusion::logical_expr::Expr;
 use shoal_functions::datetime;
-use shoal_functions::foreign::{PARSE_TIMESTAMP, SPARK_RULES, TRINO_INSTANT_RULES, TRINO_RULES};
+use shoal_functions::foreign::PARSE_TIMESTAMP;
 use shoal_functions::time_zone::TimeZone;
 
 use super::Kind::{self, Date, Decimal, Float, Integer, Text, Timestamp, TimestampTz, Unknown};
 use super::{Bound, TEXT, TIMESTAMP, Typer};
-use crate::dialects::Dialect::{Postgres, Spark};
+use crate::dialects::Dialect::Spark;
 
 impl Typer {
     /// Returns `None` if the conversion is PostgreSQL's.
@@ -19,10 +19,9 @@ impl Typer {
         target: &DataType,
     ) -> Option<Result<Expr>> {
         Some(match (value.get_kind(), Kind::from_type(target)) {
-            _ if self.dialect == Postgres => return None,
+            _ if self.dialect != Spark => return None,
             (Text | Unknown, Timestamp | TimestampTz) => {
-                let rules = lit(if self.dialect == Spark { SPARK_RULES } else { TRINO_RULES });
-                PARSE_TIMESTAMP.call([value.expr.clone(), self.get_zone_literal(), rules], target)
+                PARSE_TIMESTAMP.call([value.expr.clone(), self.get_zone_literal()], target)
             }
             (Date | Timestamp, TimestampTz) if !matches!(self.zone, TimeZone::Fixed(_)) => {
                 self.convert_to_first_instant(value.clone(), target)
@@ -30,8 +29,7 @@ impl Typer {
             (Float, Decimal) => self.convert_shortest_digits(value.clone(), target),
             // Spark's common type of the two is `double`, or for an integer depends on its settings.
             (from @ (Integer | Decimal), Float)
-                if self.dialect == Spark
-                    && *target == DataType::Float32
+                if *target == DataType::Float32
                     && (from == Decimal || value.expr.as_literal().is_none()) =>
             {
                 Err(Spark.wrap_refusal(format!("real with {}", value.sql_type)))
@@ -48,23 +46,8 @@ impl Typer {
     }
 
     /// Rounds the shortest digits that identify a float. Spark first widens a `real`.
-    fn convert_shortest_digits(&self, mut value: Bound, target: &DataType) -> Result<Expr> {
-        if self.dialect == Spark {
-            value = self.convert_operand(value, DataType::Float64)?;
-        }
+    fn convert_shortest_digits(&self, value: Bound, target: &DataType) -> Result<Expr> {
+        let value = self.convert_operand(value, DataType::Float64)?;
         self.convert(self.convert_operand(value, TEXT)?, target)
-    }
-}
-
-/// Lets `expr`, if it is Trino's cast of text to a timestamp, have any zone. Only its instant may be
-/// used afterwards.
-pub(crate) fn allow_any_zone(expr: &mut Expr) {
-    let is_cast = PARSE_TIMESTAMP.is_called_by(expr);
-    match expr {
-        Expr::Alias(alias) => allow_any_zone(&mut alias.expr),
-        Expr::ScalarFunction(call) if is_cast && call.args[2] == lit(TRINO_RULES) => {
-            call.args[2] = lit(TRINO_INSTANT_RULES);
-        }
-        _ => {}
     }
 }

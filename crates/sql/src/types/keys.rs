@@ -12,8 +12,11 @@ use shoal_functions::decimals::TRIM_SCALE;
 use shoal_functions::json::binary;
 use shoal_functions::{floats, interval, nested};
 
+use shoal_functions::trino::types::is_zoned_type;
+
 use super::common_type::contains_type;
 use super::numeric::{NUMERIC, get_numeric_key};
+use super::trino::split_zoned;
 use super::{Bound, INTERVAL, JSONB, Kind, call_kernel, create_unsupported_error};
 
 /// The type of an interval's length in microseconds.
@@ -48,7 +51,9 @@ pub(crate) fn select_group_value(value: &Bound) -> Result<Expr> {
 
 /// Returns whether [`extract_key`] changes a value of `data_type`.
 pub(crate) fn has_equality_key(data_type: &DataType) -> bool {
-    contains_type(data_type, &|it| matches!(*it, INTERVAL | JSONB | NUMERIC | DataType::Map(..)))
+    contains_type(data_type, &|it| {
+        matches!(*it, INTERVAL | JSONB | NUMERIC | DataType::Map(..)) || is_zoned_type(it)
+    })
 }
 
 /// Returns whether DataFusion's equality or order of `data_type` differs from PostgreSQL's.
@@ -66,6 +71,7 @@ pub(crate) fn extract_key(value: Bound) -> Result<Bound> {
         }
         Kind::Jsonb => call_kernel(binary::GET_KEY, [value.expr], &DataType::Binary),
         Kind::Numeric => Bound::from_kernel_call(get_numeric_key(value.expr)?),
+        _ if is_zoned_type(data_type) => Ok(split_zoned(value).0),
         _ if has_equality_key(data_type) => {
             call_kernel(nested::CANONICALIZE, [cast(value.expr, data_type.clone())], data_type)
         }
@@ -83,7 +89,7 @@ pub(super) fn extract_bitwise_key(value: Bound) -> Result<Bound> {
 }
 
 pub(super) fn extract_sort_key(value: Bound) -> Result<Bound> {
-    if !value.get_type().is_nested() {
+    if !value.get_type().is_nested() || is_zoned_type(value.get_type()) {
         return extract_bitwise_key(value);
     }
     refuse_nested_keys(value.get_type())?;
@@ -115,6 +121,10 @@ pub(crate) fn refuse_nested_keys(data_type: &DataType) -> Result<()> {
     if data_type.is_nested() && contains_type(data_type, &|it| matches!(*it, INTERVAL | JSONB)) {
         return Err(create_unsupported_error(
             "comparing arrays or rows that hold intervals or jsonb",
+        ));
+    } else if !is_zoned_type(data_type) && contains_type(data_type, &is_zoned_type) {
+        return Err(create_unsupported_error(
+            "comparing arrays or rows that hold timestamps in varying time zones",
         ));
     }
     Ok(())

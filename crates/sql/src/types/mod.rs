@@ -27,6 +27,7 @@ mod session_functions;
 mod signatures;
 mod sql_type;
 mod strings;
+pub(crate) mod trino;
 mod try_cast;
 mod type_names;
 mod windows;
@@ -43,7 +44,7 @@ pub(crate) use self::aggregate_call::{AggregateCall, SortKey};
 pub(crate) use self::arrays::refuse_dimensions;
 pub(crate) use self::bound::*;
 pub(crate) use self::comparisons::join_tests;
-pub(crate) use self::dialect_casts::allow_any_zone;
+
 pub use self::function_table::Reference;
 pub(crate) use self::function_table::{Definition, Function, list_overloads};
 pub(crate) use self::literals::is_constant;
@@ -66,6 +67,8 @@ pub(crate) struct Typer {
     /// The dialect of the query or the view that is being bound.
     pub(crate) dialect: Dialect,
     pub(crate) zone: TimeZone,
+    /// The dialect of the outermost query.
+    pub(crate) statement_dialect: Dialect,
     /// Whether the expression is part of a query on the system catalogs.
     pub(crate) is_in_catalog_query: bool,
     parameters: Parameters,
@@ -90,6 +93,7 @@ impl Typer {
             zone: parse_zone(session.get_value("TimeZone"))?,
             session,
             dialect: Dialect::Postgres,
+            statement_dialect: Dialect::Postgres,
             is_in_catalog_query: false,
             parameters,
             has_deferred_error: Cell::new(false),
@@ -103,7 +107,7 @@ impl Typer {
         Ok(())
     }
 
-    /// Trino computes in the zone of each value, which for an Iceberg column is UTC.
+    /// Trino's rules convert each value to its own zone before they apply one of PostgreSQL's.
     fn get_zone_name(&self) -> &str {
         if self.dialect == Dialect::Trino { "UTC" } else { self.session.get_value("TimeZone") }
     }

@@ -4,10 +4,13 @@
 //! SQL types of its parts, and DataFusion's generic functions preserve them.
 
 use std::fmt::{self, Display};
+use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Fields, IntervalUnit, TimeUnit};
 pub(crate) use shoal_functions::bytes::UUID;
 pub(crate) use shoal_functions::json::binary::JSONB;
+
+use shoal_functions::trino::types::TrinoType;
 
 use super::numeric::{DigitLimits, NUMERIC};
 
@@ -136,6 +139,8 @@ pub(crate) struct SqlType {
     /// The exact Arrow type of the values.
     pub(crate) data_type: DataType,
     pub(crate) modifier: Modifier,
+    /// The type in Trino's dialect, unless that is the default for `data_type`.
+    pub(crate) trino_type: Option<Arc<TrinoType>>,
 }
 
 impl SqlType {
@@ -149,7 +154,7 @@ impl SqlType {
     pub(crate) const JSONB: Self = Self::from_parts(Kind::Jsonb, JSONB);
 
     pub(super) const fn from_parts(kind: Kind, data_type: DataType) -> Self {
-        Self { kind, data_type, modifier: Modifier::None }
+        Self { kind, data_type, modifier: Modifier::None, trino_type: None }
     }
 
     pub(crate) fn new(data_type: DataType) -> Self {
@@ -177,8 +182,16 @@ impl SqlType {
     /// Returns `None` unless this is an array.
     pub(crate) fn get_element_type(&self) -> Option<Self> {
         match &self.data_type {
-            DataType::List(field) => Some(Self::from_field(field)),
+            DataType::List(field) => Some(self.get_part_type(0, field)),
             _ => None,
+        }
+    }
+
+    /// Returns the type of `field`, which is the part at `index` of this array or row.
+    pub(crate) fn get_part_type(&self, index: usize, field: &Field) -> Self {
+        match self.trino_type.as_ref().and_then(|it| it.list_parts().get(index).copied()) {
+            Some(trino_type) => Self::from_field(field).with_trino_type(trino_type.clone()),
+            None => Self::from_field(field),
         }
     }
 

@@ -93,7 +93,9 @@ impl Typer {
         name: &str,
         [text, start, length]: [Bound; 3],
     ) -> Result<Bound> {
-        if start.get_type().is_string() && length.get_type().is_string() {
+        if text.expr.as_literal().is_some_and(ScalarValue::is_null) {
+            return Bound::create_null(&TEXT);
+        } else if start.get_type().is_string() && length.get_type().is_string() {
             let message = "substring with a SIMILAR pattern and an escape is not supported; \
                 cast the arguments to integer if they are a position and a length";
             return Err(wrap_error(ErrorKind::Unsupported, message));

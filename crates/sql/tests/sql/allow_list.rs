@@ -74,6 +74,17 @@ fn every_allowed_function_has_a_test() {
 }
 
 #[test]
+fn every_function_of_trino_is_tested_and_documented() {
+    for path in ["tests/trino/functions.sql", "docs/trino.md"] {
+        let text = fs::read_to_string(resolve_path(path)).unwrap().to_lowercase();
+        let words: HashSet<_> = text.split(|it: char| !it.is_alphanumeric() && it != '_').collect();
+        let missing: Vec<_> =
+            shoal_sql::list_trino_functions().filter(|it| !words.contains(it)).collect();
+        assert_eq!(missing, [""; 0], "{path}");
+    }
+}
+
+#[test]
 fn every_allowed_function_is_documented() {
     let manual = fs::read_to_string(resolve_path("docs/functions.md")).unwrap();
     let quoted = manual.split('`').skip(1).step_by(2);

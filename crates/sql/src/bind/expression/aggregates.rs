@@ -50,7 +50,7 @@ impl Binder<'_> {
     }
 
     /// Replaces each aggregate or window function in `result` with the column that computes it.
-    fn register_calls(&mut self, result: Bound) -> Result<Bound> {
+    pub(crate) fn register_calls(&mut self, result: Bound) -> Result<Bound> {
         let register = |node: Expr| match AggregateCall::find_applied_call(&node) {
             Some(call @ Bound { expr: Expr::AggregateFunction(_), .. }) => {
                 Ok(Transformed::yes(self.add_aggregate(call)?.expr))
@@ -99,7 +99,7 @@ impl Binder<'_> {
         }
     }
 
-    fn bind_call_clauses(&mut self, syntax: &ast::Function) -> Result<AggregateCall> {
+    pub(crate) fn bind_call_clauses(&mut self, syntax: &ast::Function) -> Result<AggregateCall> {
         let arguments = match list_arguments(syntax) {
             [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] => Vec::new(),
             arguments => self.bind_arguments(arguments)?,

@@ -23,7 +23,7 @@ use crate::types::{
 
 /// A definition may repeat an argument, so nested calls can grow exponentially. No text has this many
 /// operations without that.
-const MAX_EXPANDED_NODE_COUNT: usize = MAX_SQL_BYTES / 2;
+pub(crate) const MAX_EXPANDED_NODE_COUNT: usize = MAX_SQL_BYTES / 2;
 /// The names of the parameters of `make_interval`, the only function that has named ones.
 const INTERVAL_FIELDS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
 
@@ -240,16 +240,16 @@ pub(super) fn inherit_modifier(result: Bound, has_partition_values: bool) -> Bou
     }
 }
 
-pub(super) fn get_function_name(call: &ast::Function) -> String {
+pub(crate) fn get_function_name(call: &ast::Function) -> String {
     let name = fold_object_name(&call.name).join(".");
     name.strip_prefix("pg_catalog.").unwrap_or(&name).to_owned()
 }
 
-pub(super) fn list_arguments(call: &ast::Function) -> &[FunctionArg] {
+pub(crate) fn list_arguments(call: &ast::Function) -> &[FunctionArg] {
     if let FunctionArguments::List(list) = &call.args { &list.args } else { &[] }
 }
 
-fn count_nodes(expr: &Expr) -> usize {
+pub(crate) fn count_nodes(expr: &Expr) -> usize {
     let mut node_count = 0;
     let _ = expr.apply(|_| {
         node_count += 1;
@@ -258,7 +258,7 @@ fn count_nodes(expr: &Expr) -> usize {
     node_count
 }
 
-fn has_aggregate_clause(call: &ast::Function) -> bool {
+pub(crate) fn has_aggregate_clause(call: &ast::Function) -> bool {
     matches!(&call.args, FunctionArguments::List(list)
         if list.duplicate_treatment == Some(DuplicateTreatment::Distinct) || !list.clauses.is_empty())
         || call.filter.is_some()

@@ -2,8 +2,8 @@
 
 mod accesses;
 mod aggregates;
-mod functions;
-mod operators;
+pub(super) mod functions;
+pub(super) mod operators;
 mod predicates;
 
 use arrow::datatypes::Field;
@@ -34,7 +34,11 @@ impl Binder<'_> {
         }
         let value = match self.typer.dialect {
             Dialect::Postgres => self.bind_standard_expr(expr)?,
-            Dialect::Trino | Dialect::Spark => self.bind_dialect_expr(expr)?,
+            Dialect::Trino if self.environment.is_in_definition => {
+                return self.bind_trino_expr(expr);
+            }
+            Dialect::Trino => self.bind_trino_expr(expr)?,
+            Dialect::Spark => self.bind_spark_expr(expr)?,
         };
         Ok(self.attach_spelling(expr, value))
     }
@@ -61,7 +65,7 @@ impl Binder<'_> {
         self.expect_boolean(value, construct)
     }
 
-    fn expect_boolean(&self, value: Bound, construct: &str) -> Result<Expr> {
+    pub(super) fn expect_boolean(&self, value: Bound, construct: &str) -> Result<Expr> {
         if !matches!(value.get_kind(), Kind::Boolean | Kind::Unknown) {
             let message = format!(
                 "the argument of {construct} must have type boolean, not {}",
@@ -72,7 +76,7 @@ impl Binder<'_> {
         Ok(self.typer.coerce(value, &SqlType::BOOLEAN)?.expr)
     }
 
-    fn bind_exprs<'e>(
+    pub(super) fn bind_exprs<'e>(
         &mut self,
         exprs: impl IntoIterator<Item = &'e Syntax>,
     ) -> Result<Vec<Bound>> {

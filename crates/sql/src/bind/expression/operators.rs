@@ -133,7 +133,7 @@ impl Binder<'_> {
 }
 
 /// Returns DataFusion's name for `operator`, unless that is a pattern match or in the function table.
-fn find_operator(operator: &BinaryOperator) -> Option<Operator> {
+pub(crate) fn find_operator(operator: &BinaryOperator) -> Option<Operator> {
     Some(match operator {
         BinaryOperator::And => Operator::And,
         BinaryOperator::Or => Operator::Or,

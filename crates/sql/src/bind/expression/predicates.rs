@@ -217,7 +217,7 @@ impl Binder<'_> {
         let pairs = values
             .into_iter()
             .zip(query.list_values())
-            .map(|pair| self.typer.unify_pair(pair.into()));
+            .map(|pair| self.typer.unify_pair(self.typer.align_in_dialect(pair.into())?));
         let (mut keys, columns): (Vec<_>, Vec<_>) = pairs.map_ok(<(_, _)>::from).try_collect()?;
         let key = if keys.len() == 1 { keys.remove(0) } else { call_function("struct", keys)? };
         let (expr, subquery) =

@@ -4,30 +4,25 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Fields};
 use datafusion::common::Result;
-use datafusion::logical_expr::{Expr, LogicalPlan, Operator, cast, lit};
+use datafusion::logical_expr::{Expr, Operator, cast, lit};
 use itertools::Itertools;
 use shoal_functions::foreign;
+use shoal_functions::trino::types::is_zoned_type;
 
 use super::computed_columns::is_computed_column;
 use super::create_stale_error;
 use crate::bind::{Binder, BoundQuery, OutputColumn};
 use crate::dialects::Dialect;
 use crate::tables::views::PinnedView;
-use crate::types::{
-    Bound, FIELD_ID_KEY, Kind, SqlType, allow_any_zone, check_field_names, has_no_names,
-};
+use crate::types::trino::split_zoned;
+use crate::types::{Bound, FIELD_ID_KEY, Kind, SqlType, check_field_names, has_no_names};
 
 impl Binder<'_> {
     pub(super) fn project_declared_columns(
         &self,
         view: &PinnedView,
-        mut query: BoundQuery,
+        query: BoundQuery,
     ) -> Result<BoundQuery> {
-        // A column of a view is an instant, whatever zone Trino would show it in.
-        if let LogicalPlan::Projection(projection) = &mut query.plan {
-            let aliases = projection.expr.iter_mut().filter(|expr| matches!(expr, Expr::Alias(_)));
-            aliases.for_each(allow_any_zone);
-        }
         let mut columns = Vec::new();
         for (index, field) in self
             .match_columns(view, &query.columns)?
@@ -38,6 +33,13 @@ impl Binder<'_> {
             let is_stored = query.plan.schema().field(index).metadata().contains_key(FIELD_ID_KEY)
                 && !is_computed_column(&query.plan, index);
             let value = match query.columns[index].value.clone() {
+                // A statement in Trino's dialect computes in the zone of the view's value.
+                value if self.typer.keeps_view_zone(&value, field) => {
+                    columns
+                        .push(OutputColumn::new(field.name(), self.typer.widen_precision(value)));
+                    continue;
+                }
+                value if is_zoned_type(value.get_type()) => split_zoned(value).0,
                 value if matches!(value.get_kind(), Kind::Json | Kind::Jsonb) => {
                     self.typer.convert_to_text(value)?
                 }

@@ -125,6 +125,6 @@ const fn define(names: &'static str, parameters: &'static str, definition: Defin
     Function { names, parameters, definition }
 }
 
-fn unpack_arguments<T: TryFrom<Vec<Bound>, Error: Debug>>(arguments: Vec<Bound>) -> T {
+pub(super) fn unpack_arguments<T: TryFrom<Vec<Bound>, Error: Debug>>(arguments: Vec<Bound>) -> T {
     T::try_from(arguments).expect("a rule takes as many arguments as its entry has parameters")
 }

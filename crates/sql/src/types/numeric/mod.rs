@@ -18,6 +18,7 @@ use datafusion::logical_expr::{Cast, Expr};
 pub(crate) use shoal_functions::decimals::NUMERIC;
 use shoal_functions::decimals::{ARROW_SCALE_KEY, DEFAULT_ARROW_SCALE, TRIM_SCALE};
 
+pub(super) use self::operators::apply_fixed_operator;
 use super::{Bound, Kind, Modifier, SqlType};
 
 /// The greatest scale at which a `Decimal128` holds every `bigint`.

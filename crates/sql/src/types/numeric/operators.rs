@@ -86,7 +86,7 @@ impl Typer {
 }
 
 /// Applies DataFusion's operator, which detects overflow, to two `Decimal128` operands.
-pub(super) fn apply_fixed_operator(operator: Operator, [left, right]: [Bound; 2]) -> Result<Bound> {
+pub(crate) fn apply_fixed_operator(operator: Operator, [left, right]: [Bound; 2]) -> Result<Bound> {
     let data_type =
         BinaryTypeCoercer::new(left.get_type(), &operator, right.get_type()).get_result_type()?;
     Ok(Bound::new(binary_expr(left.expr, operator, right.expr), data_type))

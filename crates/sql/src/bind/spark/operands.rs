@@ -14,8 +14,8 @@ use itertools::Itertools;
 use shoal_functions::foreign;
 
 use crate::bind::Binder;
-use crate::dialects::Dialect::{Spark, Trino};
-use crate::types::{Bound, Kind, SqlType, allow_any_zone, call_builtin};
+use crate::dialects::Dialect::Spark;
+use crate::types::{Bound, Kind, SqlType};
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum OperandRule {
@@ -23,12 +23,7 @@ pub(super) enum OperandRule {
     Unchanged,
     /// `IN` with a subquery, whose NULL has the effect of false.
     Condition,
-    ComparisonSubject,
-    /// As a subject, but NaN is refused in Trino.
-    ComparedValue,
-    /// NaN is refused.
-    OrderedValue,
-    Pattern,
+    Compared,
     /// Casts the operand to the type of the earlier one at this address.
     CastLike(usize),
     TextToDate,
@@ -36,8 +31,6 @@ pub(super) enum OperandRule {
     /// The operand of the named construct, whose result for an integer has another type.
     NonInteger(&'static str),
     JoinedText,
-    CountedArray,
-    UnnestedArray,
 }
 
 /// The operands of the constructs that are being bound, by the addresses of their syntax nodes.
@@ -51,7 +44,7 @@ pub(super) fn get_address(operand: &ast::Expr) -> usize {
     ptr::from_ref(operand).addr()
 }
 
-/// In Trino and Spark a string literal is text, so only NULL is [`Kind::Unknown`].
+/// In Spark a string literal is text, so only NULL is [`Kind::Unknown`].
 pub(super) fn get_dialect_kind(sql_type: &SqlType) -> Kind {
     match sql_type.kind {
         Kind::Unknown if !sql_type.data_type.is_null() => Kind::Text,
@@ -61,13 +54,11 @@ pub(super) fn get_dialect_kind(sql_type: &SqlType) -> Kind {
 }
 
 impl Binder<'_> {
-    pub(in crate::bind) fn bind_dialect_expr(&mut self, expr: &ast::Expr) -> Result<Bound> {
+    pub(in crate::bind) fn bind_spark_expr(&mut self, expr: &ast::Expr) -> Result<Bound> {
         let mut value = self.translate_expr(expr)?;
         let rule = self.pending_operands.rules.get(&get_address(expr)).copied();
         // Spark may turn this NULL into false.
-        if matches!((self.typer.dialect, expr), (Spark, ast::Expr::InSubquery { .. }))
-            && rule != Some(OperandRule::Condition)
-        {
+        if matches!(expr, ast::Expr::InSubquery { .. }) && rule != Some(OperandRule::Condition) {
             let is_null = value.expr.clone().is_null();
             value = self.refuse_if(
                 value,
@@ -107,37 +98,16 @@ impl Binder<'_> {
         sql_type.ok_or_else(|| internal_datafusion_err!("the operand at {address:#x} is not bound"))
     }
 
-    pub(super) fn apply_rule(&mut self, rule: OperandRule, mut value: Bound) -> Result<Bound> {
+    pub(super) fn apply_rule(&mut self, rule: OperandRule, value: Bound) -> Result<Bound> {
         use OperandRule::*;
         let kind = get_dialect_kind(&value.sql_type);
-        let element_type = value.sql_type.get_element_type().map(|it| it.data_type);
-        if let ComparisonSubject | ComparedValue = rule {
-            allow_any_zone(&mut value.expr);
-        }
         let refuse = |construct| Err(self.create_type_refusal(construct, [&value.sql_type]));
         match rule {
-            ComparisonSubject | ComparedValue
-                if value.get_type().is_nested() || *value.get_type() == DataType::Float32 =>
-            {
+            Compared if value.get_type().is_nested() || *value.get_type() == DataType::Float32 => {
                 refuse("a comparison")
             }
             NonInteger(construct) if kind == Kind::Integer => refuse(construct),
             JoinedText if !matches!(kind, Kind::Text | Kind::Unknown) => refuse("concat_ws"),
-            CountedArray if matches!(element_type, Some(DataType::List(_))) => {
-                refuse("cardinality")
-            }
-            UnnestedArray if element_type.is_none_or(|it| it.is_nested()) => refuse("UNNEST"),
-            ComparedValue | OrderedValue if (kind, self.typer.dialect) == (Kind::Float, Trino) => {
-                let is_nan = call_builtin("isnan", vec![value.expr.clone()]);
-                self.refuse_if(value, is_nan, "NaN as a compared or ordered value")
-            }
-            Pattern if kind == Kind::Text => {
-                // `[:name:]`, or `[:` within a bracket. `[:.]` alone is an ordinary bracket,
-                // and an escaped `[` opens none.
-                let class = lit(r"(^|[^\\])(\\\\)*\[(:[^\]]*:\]|[^\]]*\[:)");
-                let has_class = call_builtin("regexp_like", vec![value.expr.clone(), class]);
-                self.refuse_if(value, has_class, "a POSIX class in a pattern")
-            }
             CastLike(address) => {
                 let target = self.get_operand_type(address)?.clone();
                 if target.data_type.is_null() || target.data_type == *value.get_type() {
@@ -156,9 +126,6 @@ impl Binder<'_> {
     pub(super) fn prepare_cast_operand(&mut self, value: Bound, target: &SqlType) -> Result<Bound> {
         use Kind::{Boolean, Date, Decimal, Float, Integer, Text, Unknown};
         match (get_dialect_kind(&value.sql_type), get_dialect_kind(target)) {
-            (Decimal | Float, Integer) if self.typer.dialect == Trino => {
-                self.round_half_up(value, None)
-            }
             (Decimal | Float, Integer) => self.bind_scalar_call("trunc", vec![value]),
             (Unknown | Boolean, _) | (Text | Integer | Decimal | Date, Text) => Ok(value),
             (Text, to) if to.is_number() || to.is_datetime() => Ok(value),
@@ -174,8 +141,7 @@ impl Binder<'_> {
     /// Returns `value`, which refuses `construct` in a row for which `condition` is true.
     fn refuse_if(&self, value: Bound, condition: Expr, construct: &str) -> Result<Bound> {
         let value = self.typer.resolve_unknown(value)?;
-        let message =
-            format!("a view cannot be read: {}", self.typer.dialect.create_refusal(construct));
+        let message = format!("a view cannot be read: {}", Spark.create_refusal(construct));
         let expr = foreign::REFUSE_IF
             .call([value.expr, condition, lit(message)], &value.sql_type.data_type)?;
         Ok(Bound { expr, ..value })

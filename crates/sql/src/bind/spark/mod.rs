@@ -1,4 +1,4 @@
-//! The expressions of Trino and Spark.
+//! The expressions of Spark.
 //!
 //! The same text often has another meaning in PostgreSQL. So a construct is accepted only if it is
 //! listed here as equivalent or has a rule of its own, and any other is refused.
@@ -12,26 +12,20 @@ use datafusion::common::Result;
 use datafusion::logical_expr::Operator;
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, CastKind, CeilFloorKind, DataType, DateTimeField, ExactNumberInfo,
-    Expr, Ident, Interval, Subscript, TableFactor, TimezoneInfo, TrimWhereField, TypedString,
-    UnaryOperator, Value,
+    Expr, Ident, Interval, Subscript, TimezoneInfo, TypedString, UnaryOperator, Value,
 };
 
-use self::functions::JAVA_WHITESPACE;
 use self::operands::OperandRule;
 pub(super) use self::operands::PendingOperands;
 use super::Binder;
-use super::from::BoundRelation;
-use super::scope::Clause;
-use crate::dialects::Dialect::{self, Postgres, Spark, Trino};
-use crate::parse::states_zone;
+use crate::dialects::Dialect::Spark;
 use crate::types::{Bound, Kind, SqlType};
 
 impl Binder<'_> {
-    /// Gives the outermost node of `expr` the meaning that it has in the current dialect.
+    /// Gives the outermost node of `expr` the meaning that it has in Spark.
     fn translate_expr(&mut self, expr: &Expr) -> Result<Bound> {
         use DateTimeField::{Day, Hour, Minute, Month, NoDateTime, Quarter, Week, Year};
-        let dialect = self.typer.dialect;
-        let create_refusal = || dialect.wrap_refusal(format!("`{expr}`"));
+        let create_refusal = || Spark.wrap_refusal(format!("`{expr}`"));
         let mut rules: Vec<(&Expr, OperandRule)> = Vec::new();
         match expr {
             Expr::Identifier(_)
@@ -50,7 +44,7 @@ impl Binder<'_> {
                 let value = self.bind_expr(operand)?;
                 return self.typer.bind_sign(Operator::Minus, value);
             }
-            Expr::Array(_) if dialect == Trino => {}
+
             Expr::CompoundIdentifier(parts) => return self.translate_name(parts),
             Expr::BinaryOp { left, op, right } => {
                 let (left, right) = (self.bind_expr(left)?, self.bind_expr(right)?);
@@ -69,19 +63,17 @@ impl Binder<'_> {
                     None => tests.flat_map(list_condition_rules).collect(),
                 };
             }
-            Expr::InSubquery { expr: operand, .. } => {
-                rules.push((operand, OperandRule::ComparedValue))
-            }
+            Expr::InSubquery { expr: operand, .. } => rules.push((operand, OperandRule::Compared)),
             Expr::IsDistinctFrom(left, right) | Expr::IsNotDistinctFrom(left, right) => {
-                rules.extend([&**left, right].map(|it| (it, OperandRule::ComparisonSubject)));
+                rules.extend([&**left, right].map(|it| (it, OperandRule::Compared)));
             }
-            // Trino has no default escape character.
+            // An invalid escape is an error in Spark.
             Expr::Like { any: false, pattern, escape_char, .. }
                 if escape_char.is_some()
                     || get_string(pattern).is_some_and(|it| !it.contains('\\')) => {}
             // Spark's arrays start at 0.
             Expr::CompoundFieldAccess { access_chain, .. }
-                if dialect == Trino || access_chain.iter().all(is_access_by_name) => {}
+                if access_chain.iter().all(is_access_by_name) => {}
             Expr::Ceil { expr: operand, field: CeilFloorKind::DateTimeField(NoDateTime) }
             | Expr::Floor { expr: operand, field: CeilFloorKind::DateTimeField(NoDateTime) } => {
                 rules.push((operand, OperandRule::NonInteger("ceil or floor")));
@@ -90,18 +82,6 @@ impl Binder<'_> {
             Expr::Substring { substring_from: Some(start), substring_for: length, .. }
                 if get_count(start) > Some(0)
                     && length.as_deref().is_none_or(|it| get_count(it).is_some()) => {}
-            Expr::Trim { expr: text, trim_where, trim_what: None, trim_characters: None }
-                if dialect == Trino =>
-            {
-                let name = match trim_where {
-                    Some(TrimWhereField::Leading) => "ltrim",
-                    Some(TrimWhereField::Trailing) => "rtrim",
-                    Some(TrimWhereField::Both) | None => "btrim",
-                };
-                let arguments =
-                    vec![self.bind_expr(text)?, Bound::from_value(JAVA_WHITESPACE.into())];
-                return self.bind_scalar_call(name, arguments);
-            }
             Expr::Trim { trim_characters: None, .. } => {}
             Expr::Extract {
                 field: Year | Quarter | Month | Week(None) | Day | Hour | Minute,
@@ -121,15 +101,8 @@ impl Binder<'_> {
                 kind: CastKind::Cast | CastKind::DoubleColon,
                 format: None,
             } => {
-                let data_type = &reparse_type(data_type).ok_or_else(create_refusal)?;
-                let target = translate_type(dialect, data_type).ok_or_else(create_refusal)?;
+                let target = translate_type(data_type).ok_or_else(create_refusal)?;
                 let value = self.bind_expr(operand)?;
-                if matches!((dialect, data_type), (Trino, DataType::Timestamp(None, _)))
-                    && value.get_kind() != Kind::Date
-                    && !value.get_type().is_null()
-                {
-                    return Err(self.create_type_refusal("CAST to timestamp(3)", [&value.sql_type]));
-                }
                 let value = self.prepare_cast_operand(
                     value,
                     &SqlType::new(self.typer.resolve_type_name(&target)?),
@@ -137,12 +110,9 @@ impl Binder<'_> {
                 return self.typer.bind_named_cast(value, &target, false);
             }
             Expr::TypedString(literal) => {
-                let literal = &TypedString {
-                    data_type: reparse_type(&literal.data_type).ok_or_else(create_refusal)?,
-                    ..literal.clone()
-                };
-                let data_type =
-                    translate_literal_type(dialect, literal).ok_or_else(create_refusal)?;
+                let data_type = translate_type(&literal.data_type)
+                    .filter(|it| matches!(it, DataType::Date | DataType::Timestamp(..)))
+                    .ok_or_else(create_refusal)?;
                 return self.bind_standard_expr(&Expr::TypedString(TypedString {
                     data_type,
                     ..literal.clone()
@@ -181,25 +151,6 @@ impl Binder<'_> {
             if self.typer.dialect == Spark { list_condition_rules(condition) } else { Vec::new() };
         self.run_with_rules(&rules, |binder| binder.bind_expr(condition))
     }
-
-    /// Binds a `FROM` item that is neither a table, a subquery nor a join.
-    pub(super) fn translate_function_factor(
-        &mut self,
-        factor: &TableFactor,
-    ) -> Result<BoundRelation> {
-        match (self.typer.dialect, factor) {
-            (Postgres, _) => {}
-            (Trino, TableFactor::UNNEST { array_exprs, .. }) => {
-                for array in array_exprs {
-                    let array =
-                        self.run_in_scope(Clause::FromFunction, |it| it.bind_expr(array))?;
-                    self.apply_rule(OperandRule::UnnestedArray, array)?;
-                }
-            }
-            (dialect, _) => return Err(dialect.wrap_refusal("a table function or PIVOT")),
-        }
-        self.bind_function_factor(factor)
-    }
 }
 
 /// Returns the rules of a construct that compares `subject` with each of `values`.
@@ -208,10 +159,7 @@ fn list_comparison_rules<'a>(
     values: impl IntoIterator<Item = &'a Expr>,
 ) -> Vec<(&'a Expr, OperandRule)> {
     let values = values.into_iter().filter(|value| !matches!(value, Expr::Value(_)));
-    values
-        .map(|value| (value, OperandRule::ComparedValue))
-        .chain([(subject, OperandRule::ComparisonSubject)])
-        .collect()
+    values.chain([subject]).map(|value| (value, OperandRule::Compared)).collect()
 }
 
 /// Returns a rule for each `IN` with a subquery whose NULL has the effect of false in `condition`.
@@ -234,53 +182,23 @@ fn list_condition_rules(condition: &Expr) -> Vec<(&Expr, OperandRule)> {
     rules
 }
 
-fn reparse_type(data_type: &DataType) -> Option<DataType> {
-    use datafusion::sql::sqlparser::{dialect::GenericDialect, parser::Parser};
-    let text = crate::parse::get_type_text(data_type);
-    Parser::new(&GenericDialect).try_with_sql(&text).ok()?.parse_data_type().ok()
-}
-
-fn translate_type(dialect: Dialect, data_type: &DataType) -> Option<DataType> {
+fn translate_type(data_type: &DataType) -> Option<DataType> {
     use DataType::*;
-    Some(match (data_type, dialect) {
-        (Boolean | SmallInt(None) | Int(None) | Integer(None) | BigInt(None) | Date, _)
-        | (Decimal(ExactNumberInfo::Precision(_) | ExactNumberInfo::PrecisionAndScale(..)), _)
-        | (Varchar(_) | Timestamp(None | Some(6), _), Trino) => data_type.clone(),
-        (Double(ExactNumberInfo::None) | DoublePrecision, _) => DoublePrecision,
-        (String(None), Spark) => Text,
-        (Timestamp(None, TimezoneInfo::None), Spark) => Timestamp(None, TimezoneInfo::WithTimeZone),
+    Some(match data_type {
+        Boolean
+        | SmallInt(None)
+        | Int(None)
+        | Integer(None)
+        | BigInt(None)
+        | Date
+        | Decimal(ExactNumberInfo::Precision(_) | ExactNumberInfo::PrecisionAndScale(..)) => {
+            data_type.clone()
+        }
+        Double(ExactNumberInfo::None) | DoublePrecision => DoublePrecision,
+        String(None) => Text,
+        Timestamp(None, TimezoneInfo::None) => Timestamp(None, TimezoneInfo::WithTimeZone),
         _ => return None,
     })
-}
-
-fn count_fraction_digits(text: &str) -> usize {
-    let fraction = text.split_once('.').map_or("", |(_, fraction)| fraction);
-    fraction.chars().take_while(char::is_ascii_digit).count()
-}
-
-fn translate_literal_type(dialect: Dialect, literal: &TypedString) -> Option<DataType> {
-    let text = literal.value.clone().into_string()?;
-    let scale = count_fraction_digits(&text);
-    match literal.data_type {
-        DataType::Date => Some(DataType::Date),
-        // Trino stores each decimal literal of a view in this form.
-        DataType::Decimal(ExactNumberInfo::None) => {
-            let precision = text.matches(|it: char| it.is_ascii_digit()).count();
-            Some(DataType::Decimal(ExactNumberInfo::PrecisionAndScale(
-                precision as u64,
-                scale as i64,
-            )))
-        }
-        // Trino keeps up to twelve digits.
-        DataType::Timestamp(None, TimezoneInfo::None) if dialect == Spark || scale <= 6 => {
-            let has_zone = dialect == Spark || states_zone(&text);
-            Some(DataType::Timestamp(
-                None,
-                if has_zone { TimezoneInfo::WithTimeZone } else { TimezoneInfo::None },
-            ))
-        }
-        _ => None,
-    }
 }
 
 /// Returns the text of `interval` if it is a whole number of one unit.

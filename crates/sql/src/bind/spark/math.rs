@@ -1,13 +1,12 @@
-//! The functions of numbers that follow Java's rules in Trino and Spark.
+//! The functions of numbers that follow Java's rules in Spark.
 
-use arrow::datatypes::DECIMAL128_MAX_PRECISION;
 use arrow::datatypes::DataType::{Decimal128, Float64};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, lit, when};
 use shoal_functions::foreign;
 
 use crate::bind::Binder;
-use crate::dialects::Dialect::{Spark, Trino};
+
 use crate::types::{Bound, call_builtin, call_kernel};
 
 impl Binder<'_> {
@@ -21,7 +20,7 @@ impl Binder<'_> {
         let mut first = self.typer.convert(first, &Float64)?;
         let second = second.map_or(Ok(lit(0.0)), |it| self.typer.convert(it, &Float64))?;
         // Spark's logarithm is NULL unless its argument is positive or NaN.
-        if self.typer.dialect == Spark && matches!(name, "ln" | "log10") {
+        if matches!(name, "ln" | "log10") {
             first = when(first.clone().gt(lit(0.0)), first).end()?;
         }
         call_kernel(foreign::COMPUTE_FLOAT, [first, second, lit(name)], &Float64)
@@ -29,23 +28,16 @@ impl Binder<'_> {
 
     /// Rounds halves away from zero, for floats too.
     pub(super) fn round_half_up(&mut self, value: Bound, scale: Option<Bound>) -> Result<Bound> {
-        let (is_trino, has_scale) = (self.typer.dialect == Trino, scale.is_some());
         let scale = scale.unwrap_or_else(|| Bound::from_value(0_i32.into()));
         match (value.get_type(), &scale.expr) {
-            // Trino keeps the scale of the type.
-            (&Decimal128(_, type_scale), _) if is_trino && has_scale => {
-                let rounded = self.bind_scalar_call("round", vec![value, scale])?;
-                self.typer
-                    .convert_operand(rounded, Decimal128(DECIMAL128_MAX_PRECISION, type_scale))
-            }
             // Spark adds no digits.
             (
                 &Decimal128(_, type_scale),
                 &Expr::Literal(ScalarValue::Int32(Some(digit_count)), _),
             ) if digit_count >= type_scale.into() => Ok(value),
             (Decimal128(..), _) => self.bind_scalar_call("round", vec![value, scale]),
-            // Spark rounds the decimal digits of a float, and Trino its multiple of a power of ten.
-            (Float64, digit_count) if is_trino || *digit_count == lit(0_i32) => {
+            // Spark rounds the decimal digits of a float.
+            (Float64, digit_count) if *digit_count == lit(0_i32) => {
                 Ok(value.map_expr(|it| call_builtin("round", vec![it, scale.expr])))
             }
             _ => Err(self.create_type_refusal("rounding", [&value.sql_type])),

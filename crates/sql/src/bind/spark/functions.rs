@@ -1,55 +1,35 @@
-//! The functions of Trino and Spark. An entry is `name`, or `name/2` for one argument count.
+//! The functions of Spark. An entry is `name`, or `name/2` for one argument count.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use datafusion::common::Result;
-use datafusion::logical_expr::lit;
+
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments,
 };
 use itertools::Itertools;
-use shoal_functions::characters;
 
 use super::operands::{OperandRule, get_address};
 use super::{get_string, list_condition_rules};
 use crate::bind::Binder;
-use crate::dialects::Dialect::{self, Spark, Trino};
+use crate::dialects::Dialect::Spark;
 use crate::parse::MAX_NESTING_DEPTH;
-use crate::types::{Bound, SqlType, TEXT, call_kernel};
+use crate::types::{Bound, SqlType};
 
 /// Spark's average of decimals has this many more fractional digits than they have.
 const SPARK_AVERAGE_DIGITS: i8 = 4;
 
-/// These mean in Trino and Spark what they mean in Shoal.
-const COMMON_FUNCTIONS: &str = "\
+/// These mean in Spark what they mean in Shoal.
+const EQUIVALENT_FUNCTIONS: &str = "\
     abs bool_and bool_or ceiling/1 coalesce concat_ws count/0 count/1 count_if cume_dist current_date \
     current_timestamp/0 day dense_rank every first_value/1 grouping/1 hour if lag last_value/1 \
     lead length lpad/3 max/1 max_by/2 min/1 min_by/2 minute month now nth_value ntile \
-    nullif percent_rank pi quarter rank reverse row_number rpad/3 sign/1 year";
-
-const TRINO_FUNCTIONS: &str = "\
-    any_value approx_distinct approx_percentile/2 arbitrary array_agg array_distinct array_max \
-    array_min cardinality contains date date_add date_diff date_parse day_of_month \
-    day_of_week day_of_year dow doy element_at from_iso8601_date \
-    from_unixtime/1 json_array_length json_extract_scalar last_day_of_month map_keys map_values \
-    regexp_extract second split starts_with strpos/2 to_unixtime week week_of_year year_of_week yow";
-
-const SPARK_FUNCTIONS: &str = "char_length greatest ifnull instr least lower ltrim/1 nvl nvl2 replace/3 rtrim/1 split_part upper";
+    nullif percent_rank pi quarter rank reverse row_number rpad/3 sign/1 year \
+    char_length greatest ifnull instr least lower ltrim/1 nvl nvl2 replace/3 rtrim/1 split_part upper";
 
 /// These cast text to a date.
 const SPARK_DATE_FUNCTIONS: &str = "day dayofmonth dayofweek month quarter weekofyear year";
 
 /// An entry, and its meaning in Shoal's dialect. Each argument occurs once.
-const TRINO_DEFINITIONS: [(&str, &str); 4] = [
-    // Trino rounds a timestamp to milliseconds before it formats it.
-    (
-        "date_format/2",
-        "date_format(date_trunc('milliseconds', x1 + interval '500 microseconds'), x2)",
-    ),
-    ("format_datetime/2", "format_datetime(x1 + interval '500 microseconds', x2)"),
-    ("regexp_like/2", "cardinality(regexp_extract_all(x1, x2)) > 0"),
-    ("replace/2", "replace(x1, x2, '')"),
-];
-
 const SPARK_DEFINITIONS: [(&str, &str); 10] = [
     ("date/1", "x1::date"),
     ("date_add/2", "x1::date + x2"),
@@ -70,27 +50,16 @@ const FLOAT_FUNCTIONS: &str = "\
 const TRUNCATION_UNITS: [&str; 8] =
     ["year", "quarter", "month", "week", "day", "hour", "minute", "second"];
 
-/// What Trino trims by default: the characters of Java's `Character.isWhitespace`.
-pub(super) const JAVA_WHITESPACE: &str = "\t\n\u{b}\u{c}\r\u{1c}\u{1d}\u{1e}\u{1f} \u{1680}\
-    \u{2000}\u{2001}\u{2002}\u{2003}\u{2004}\u{2005}\u{2006}\u{2008}\u{2009}\u{200a}\u{2028}\
-    \u{2029}\u{205f}\u{3000}";
-
 impl Binder<'_> {
     /// Binds `expr`, which is `call`.
     pub(super) fn translate_call(&mut self, expr: &Expr, call: &Function) -> Result<Bound> {
-        let dialect = self.typer.dialect;
-        let create_refusal = || dialect.wrap_refusal(format!("`{expr}`"));
+        let create_refusal = || Spark.wrap_refusal(format!("`{expr}`"));
         let name = call.name.0.iter().exactly_one().ok().and_then(|part| part.as_ident());
         let name = name.filter(|_| call.null_treatment.is_none()).ok_or_else(create_refusal)?;
         let (name, arguments) = (name.value.as_str(), list_arguments(call));
-        let rules = list_argument_rules(dialect, name, &arguments);
-        self.run_with_rules(&rules, |binder| match (name, dialect, &arguments[..]) {
-            // Trino's maximum ignores NaN.
-            ("max" | "array_max", Trino, [_]) => {
-                let maximum = binder.bind_standard_expr(expr)?;
-                binder.apply_rule(OperandRule::OrderedValue, maximum)
-            }
-            ("avg" | "sum", _, [argument]) => {
+        let rules = list_argument_rules(name, &arguments);
+        self.run_with_rules(&rules, |binder| match (name, &arguments[..]) {
+            ("avg" | "sum", [argument]) => {
                 let result = binder.bind_standard_expr(expr)?;
                 binder.convert_aggregate(
                     name,
@@ -98,7 +67,7 @@ impl Binder<'_> {
                     binder.get_operand_type(get_address(argument))?,
                 )
             }
-            _ if is_equivalent_call(dialect, name, &arguments) => binder.bind_standard_expr(expr),
+            _ if is_equivalent_call(name, &arguments) => binder.bind_standard_expr(expr),
             _ => {
                 let values = arguments.iter().map(|it| binder.bind_expr(it)).try_collect()?;
                 binder.rewrite_call(name, values).ok_or_else(create_refusal)?
@@ -108,46 +77,28 @@ impl Binder<'_> {
 
     /// Binds a scalar function that differs from PostgreSQL's. Returns `None` if there is no rule.
     fn rewrite_call(&mut self, name: &str, arguments: Vec<Bound>) -> Option<Result<Bound>> {
-        let (dialect, entry) = (self.typer.dialect, format!("{name}/{}", arguments.len()));
-        let definitions =
-            if dialect == Trino { &TRINO_DEFINITIONS[..] } else { &SPARK_DEFINITIONS };
-        if let Some((_, body)) = definitions.iter().find(|(other, _)| *other == entry) {
+        let entry = format!("{name}/{}", arguments.len());
+        if let Some((_, body)) = SPARK_DEFINITIONS.iter().find(|(other, _)| *other == entry) {
             return Some(self.bind_template(body, arguments));
         }
-        Some(match (name, dialect, &arguments[..]) {
-            ("exp" | "ln" | "log10" | "sqrt", _, [value]) => {
+        Some(match (name, &arguments[..]) {
+            ("exp" | "ln" | "log10" | "sqrt", [value]) => {
                 self.compute_float(name, value.clone(), None)
             }
-            ("pow" | "power", _, [base, exponent]) => {
+            ("pow" | "power", [base, exponent]) => {
                 self.compute_float(name, base.clone(), Some(exponent.clone()))
             }
-            ("mod", _, [dividend, divisor]) => {
+            ("mod", [dividend, divisor]) => {
                 self.translate_operator(dividend.clone(), &BinaryOperator::Modulo, divisor.clone())
             }
-            ("round", _, [value, scale @ ..]) if scale.len() <= 1 => {
+            ("round", [value, scale @ ..]) if scale.len() <= 1 => {
                 self.round_half_up(value.clone(), scale.first().cloned())
             }
-            ("ltrim" | "rtrim", Trino, [text]) => self.bind_scalar_call(
-                name,
-                vec![text.clone(), Bound::from_value(JAVA_WHITESPACE.into())],
-            ),
             // It is NULL if any argument is. The operands form a chain, whose depth is limited.
-            ("concat", _, [first, rest @ ..])
-                if (2..MAX_NESTING_DEPTH).contains(&arguments.len()) =>
-            {
+            ("concat", [first, rest @ ..]) if (2..MAX_NESTING_DEPTH).contains(&arguments.len()) => {
                 rest.iter().try_fold(first.clone(), |left, right| {
                     self.translate_operator(left, &BinaryOperator::StringConcat, right.clone())
                 })
-            }
-            // It is NULL beyond the last part.
-            ("split_part", Trino, [_, delimiter, _])
-                if !self.typer.get_literal_text(delimiter)?.is_empty() =>
-            {
-                self.bind_template("element_at(split(x1, x2), x3)", arguments)
-            }
-            ("lower" | "upper", Trino, [text]) => {
-                let text = self.typer.convert(text.clone(), &TEXT);
-                text.and_then(|text| call_kernel(characters::MAP_CASE, [text, lit(name)], &TEXT))
             }
             _ => return None,
         })
@@ -163,9 +114,7 @@ impl Binder<'_> {
         let target = match (name, &argument_type.data_type) {
             (_, DataType::Float32) => None,
             ("avg", &(DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale))) => {
-                let added_digits =
-                    if self.typer.dialect == Spark { SPARK_AVERAGE_DIGITS } else { 0 };
-                Some(DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale + added_digits))
+                Some(DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale + SPARK_AVERAGE_DIGITS))
             }
             ("avg", _) => argument_type.kind.is_number().then_some(DataType::Float64),
             (_, data_type) if data_type.is_integer() => Some(DataType::Int64),
@@ -178,15 +127,13 @@ impl Binder<'_> {
     }
 }
 
-fn is_equivalent_call(dialect: Dialect, name: &str, arguments: &[&Expr]) -> bool {
-    match (name, dialect, arguments) {
-        ("date_trunc", _, [unit, _]) => get_string(unit)
+fn is_equivalent_call(name: &str, arguments: &[&Expr]) -> bool {
+    match (name, arguments) {
+        ("date_trunc", [unit, _]) => get_string(unit)
             .is_some_and(|unit| TRUNCATION_UNITS.contains(&unit.to_lowercase().as_str())),
-        ("replace", Trino, [_, pattern, _]) => get_string(pattern).is_some_and(|it| !it.is_empty()),
         _ => {
             let entry = format!("{name}/{}", arguments.len());
-            let own_functions = if dialect == Trino { TRINO_FUNCTIONS } else { SPARK_FUNCTIONS };
-            [COMMON_FUNCTIONS, FLOAT_FUNCTIONS, own_functions]
+            [EQUIVALENT_FUNCTIONS, FLOAT_FUNCTIONS]
                 .iter()
                 .any(|list| has_entry(list, name) || has_entry(list, &entry))
         }
@@ -198,30 +145,22 @@ fn has_entry(list: &str, entry: &str) -> bool {
 }
 
 /// Returns a rule for each of the `arguments` for which the function `name` differs in some types or values.
-fn list_argument_rules<'a>(
-    dialect: Dialect,
-    name: &str,
-    arguments: &[&'a Expr],
-) -> Vec<(&'a Expr, OperandRule)> {
+fn list_argument_rules<'a>(name: &str, arguments: &[&'a Expr]) -> Vec<(&'a Expr, OperandRule)> {
     use OperandRule::*;
     let apply_to_all = |rule| arguments.iter().map(|argument| (*argument, rule)).collect();
-    match (name, dialect, arguments) {
-        ("avg" | "sum", _, [_]) => apply_to_all(Unchanged),
-        ("if" | "count_if", _, [condition, ..]) => list_condition_rules(condition),
-        ("nullif", _, [_, value]) | ("contains", Trino, [_, value]) => vec![(value, ComparedValue)],
-        ("max_by", Trino, [_, key]) | ("approx_percentile", Trino, [key, _]) => {
-            vec![(key, OrderedValue)]
-        }
-        ("regexp_extract" | "regexp_like", Trino, [_, pattern, ..]) => vec![(pattern, Pattern)],
-        ("lag" | "lead", Spark, [value, _, default]) => {
+    match (name, arguments) {
+        ("avg" | "sum", [_]) => apply_to_all(Unchanged),
+        ("if" | "count_if", [condition, ..]) => list_condition_rules(condition),
+        ("nullif", [_, value]) => vec![(value, Compared)],
+        ("lag" | "lead", [value, _, default]) => {
             vec![(value, Unchanged), (default, CastLike(get_address(value)))]
         }
-        ("cardinality", ..) => apply_to_all(CountedArray),
+
         ("concat_ws", ..) => apply_to_all(JoinedText),
         ("ceiling", ..) => apply_to_all(NonInteger("ceiling")),
-        ("sign", Trino, _) => apply_to_all(NonInteger("sign")),
+
         _ if name == "sign" || has_entry(FLOAT_FUNCTIONS, name) => apply_to_all(ToDouble),
-        (_, Spark, [_]) if has_entry(SPARK_DATE_FUNCTIONS, name) => apply_to_all(TextToDate),
+        (_, [_]) if has_entry(SPARK_DATE_FUNCTIONS, name) => apply_to_all(TextToDate),
         _ => Vec::new(),
     }
 }

@@ -1,0 +1,226 @@
+//! Lambdas and `TRY`.
+//!
+//! A lambda's body is a serialised physical expression in a literal, and each column that it captures
+//! is an argument. So the optimiser and the distributed planner see an ordinary scalar function.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, ListArray, RecordBatch, RecordBatchOptions, UInt32Array,
+    new_null_array,
+};
+use arrow::buffer::OffsetBuffer;
+use arrow::compute::{concat, filter, interleave, prep_null_mask_filter, take};
+use arrow::datatypes::{DataType, Field, Schema};
+use datafusion::common::{DFSchema, Result, ScalarValue, internal_datafusion_err, internal_err};
+use datafusion::execution::TaskContext;
+use datafusion::logical_expr::simplify::SimplifyContext;
+use datafusion::logical_expr::{ColumnarValue, Expr, lit};
+use datafusion::optimizer::simplify_expressions::ExprSimplifier;
+use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
+use datafusion_proto::physical_plan::DefaultPhysicalExtensionCodec;
+use datafusion_proto::physical_plan::from_proto::parse_physical_expr;
+use datafusion_proto::physical_plan::to_proto::serialize_physical_expr;
+use datafusion_proto::protobuf::PhysicalExprNode;
+use itertools::Itertools;
+use prost::Message;
+use shoal_core::ErrorKind;
+
+use crate::deadline::check_cancellation;
+use crate::error::{convert_error, wrap_error};
+use crate::fallible::is_data_error;
+use crate::result_size::check_allocation;
+use crate::{Arguments, Kernel};
+
+static CONTEXT: LazyLock<TaskContext> = LazyLock::new(|| {
+    let functions =
+        crate::create_functions().into_iter().map(|it| (it.name().to_owned(), it)).collect();
+    let (session_id, config, higher_order, aggregates, windows, runtime) = Default::default();
+    TaskContext::new(
+        None,
+        session_id,
+        config,
+        functions,
+        higher_order,
+        aggregates,
+        windows,
+        runtime,
+    )
+});
+
+/// The first argument is the body, whose columns are its parameters and then the remaining arguments.
+pub(super) const KERNELS: &[Kernel] = &[
+    // `(body, captures…)`.
+    Kernel::new("pg.trino_try", |arguments| {
+        let lambda = Lambda::decode(arguments, &[], 1)?;
+        lambda.evaluate_or_bisect(
+            &lambda.create_batch(lambda.captures.clone(), arguments.row_count)?,
+            arguments.return_type,
+        )
+    }),
+    // `(body of an element, array, captures…)`.
+    Kernel::new("pg.trino_transform", |arguments| {
+        let (lists, results) = apply_to_elements(arguments)?;
+        create_lists(arguments, lists.offsets().clone(), results, &lists)
+    }),
+    Kernel::new("pg.trino_filter", |arguments| {
+        let (lists, results) = apply_to_elements(arguments)?;
+        let mask = if results.null_count() > 0 {
+            &prep_null_mask_filter(results.as_boolean())
+        } else {
+            results.as_boolean()
+        };
+        let lengths = lists
+            .offsets()
+            .windows(2)
+            .map(|ends| (ends[0]..ends[1]).filter(|it| mask.value(*it as usize)).count());
+        create_lists(
+            arguments,
+            OffsetBuffer::from_lengths(lengths),
+            filter(lists.values(), mask)?,
+            &lists,
+        )
+    }),
+    // `(body of a state and an element, array, initial state, captures…)`.
+    Kernel::new("pg.trino_reduce", reduce_lists),
+];
+
+/// Serialises `body`, which reads only the columns `fields`.
+pub fn encode_body(body: Expr, fields: Vec<Field>) -> Result<Expr> {
+    let schema = Arc::new(DFSchema::try_from(Schema::new(fields))?);
+    let simplifier =
+        ExprSimplifier::new(SimplifyContext::builder().with_schema(Arc::clone(&schema)).build());
+    let body = simplifier.simplify(simplifier.coerce(body, &schema)?)?;
+    let body = create_physical_expr(&body, &schema, &Default::default(), &Default::default())?;
+    Ok(lit(ScalarValue::Binary(Some(
+        serialize_physical_expr(&body, &DefaultPhysicalExtensionCodec {})?.encode_to_vec(),
+    ))))
+}
+
+struct Lambda {
+    body: Arc<dyn PhysicalExpr>,
+    schema: Arc<Schema>,
+    captures: Vec<ArrayRef>,
+}
+
+impl Lambda {
+    fn decode(
+        arguments: &Arguments,
+        parameter_types: &[&DataType],
+        first_capture: usize,
+    ) -> Result<Self> {
+        let ColumnarValue::Scalar(ScalarValue::Binary(Some(bytes))) = &arguments.values[0] else {
+            return internal_err!("the body of a lambda is not a literal");
+        };
+        let captures: Vec<_> = (first_capture..arguments.values.len() - 1)
+            .map(|it| arguments.get_array(it))
+            .try_collect()?;
+        let types = parameter_types.iter().copied().chain(captures.iter().map(|it| it.data_type()));
+        let schema = Schema::new(
+            types
+                .enumerate()
+                .map(|(index, it)| Field::new(format!("#{index}"), it.clone(), true))
+                .collect_vec(),
+        );
+        let node = PhysicalExprNode::decode(&bytes[..])
+            .map_err(|error| internal_datafusion_err!("invalid lambda: {error}"))?;
+        let body =
+            parse_physical_expr(&node, &CONTEXT, &schema, &DefaultPhysicalExtensionCodec {})?;
+        Ok(Self { body, schema: Arc::new(schema), captures })
+    }
+
+    fn create_batch(&self, columns: Vec<ArrayRef>, row_count: usize) -> Result<RecordBatch> {
+        let options = RecordBatchOptions::new().with_row_count(Some(row_count));
+        Ok(RecordBatch::try_new_with_options(Arc::clone(&self.schema), columns, &options)?)
+    }
+
+    /// Evaluates the body for each of `parameters`, with the captures of `rows`.
+    fn evaluate(&self, mut parameters: Vec<ArrayRef>, rows: &UInt32Array) -> Result<ArrayRef> {
+        check_cancellation()?;
+        for capture in &self.captures {
+            let mean_bytes = capture.to_data().get_slice_memory_size()? / capture.len().max(1);
+            check_allocation(
+                "a lambda",
+                if capture.data_type().is_nested() { mean_bytes * rows.len() } else { 0 },
+            )?;
+            parameters.push(take(capture, rows, None)?);
+        }
+        self.body.evaluate(&self.create_batch(parameters, rows.len())?)?.into_array(rows.len())
+    }
+
+    fn evaluate_or_bisect(&self, batch: &RecordBatch, return_type: &DataType) -> Result<ArrayRef> {
+        let (row_count, middle) = (batch.num_rows(), batch.num_rows() / 2);
+        match self.body.evaluate(batch) {
+            Ok(results) => return results.cast_to(return_type, None)?.into_array(row_count),
+            Err(error) => match convert_error(error) {
+                // A pattern that is refused here may be valid in Trino.
+                error if is_data_error(&error) && error.kind != ErrorKind::InvalidRegex => {
+                    check_cancellation()?
+                }
+                error => return Err(wrap_error(error.kind, error.message)),
+            },
+        }
+        if row_count <= 1 {
+            return Ok(new_null_array(return_type, row_count));
+        }
+        let [first, second] = [batch.slice(0, middle), batch.slice(middle, row_count - middle)]
+            .map(|it| self.evaluate_or_bisect(&it, return_type));
+        Ok(concat(&[&first?, &second?])?)
+    }
+}
+
+/// Returns argument 1 without the elements that belong to no row.
+fn read_lists(arguments: &Arguments) -> Result<ListArray> {
+    let rows = UInt32Array::from_iter_values(0..arguments.row_count as u32);
+    let lists = take(&arguments.get_array(1)?, &rows, None)?;
+    Ok(lists.as_list_opt().cloned().unwrap_or_else(|| {
+        ListArray::new_null(Field::new_list_field(DataType::Null, true).into(), rows.len())
+    }))
+}
+
+fn apply_to_elements(arguments: &Arguments) -> Result<(ListArray, ArrayRef)> {
+    let lists = read_lists(arguments)?;
+    let rows = lists
+        .offsets()
+        .lengths()
+        .zip(0..)
+        .flat_map(|(length, row)| std::iter::repeat_n(row, length));
+    let lambda = Lambda::decode(arguments, &[lists.values().data_type()], 2)?;
+    let results =
+        lambda.evaluate(vec![Arc::clone(lists.values())], &UInt32Array::from_iter_values(rows))?;
+    Ok((lists, results))
+}
+
+fn create_lists(
+    arguments: &Arguments,
+    offsets: OffsetBuffer<i32>,
+    elements: ArrayRef,
+    source: &ListArray,
+) -> Result<ArrayRef> {
+    let DataType::List(field) = arguments.return_type else {
+        return internal_err!("expected a list type");
+    };
+    let elements = arrow::compute::cast(&elements, field.data_type())?;
+    Ok(Arc::new(ListArray::try_new(Arc::clone(field), offsets, elements, source.nulls().cloned())?))
+}
+
+/// Evaluates the body once for each position, on the rows whose arrays are that long.
+fn reduce_lists(arguments: &Arguments) -> Result<ArrayRef> {
+    let (lists, mut states) = (read_lists(arguments)?, arguments.get_array(2)?);
+    let lambda = Lambda::decode(arguments, &[states.data_type(), lists.values().data_type()], 3)?;
+    for position in 0..lists.offsets().lengths().max().unwrap_or(0) {
+        let rows = lists.offsets().lengths().positions(|length| length > position).collect_vec();
+        let elements = UInt32Array::from_iter_values(
+            rows.iter().map(|row| (lists.offsets()[*row] as usize + position) as u32),
+        );
+        let indexes = UInt32Array::from_iter_values(rows.iter().map(|row| *row as u32));
+        let parameters =
+            vec![take(&states, &indexes, None)?, take(lists.values(), &elements, None)?];
+        let results =
+            arrow::compute::cast(&lambda.evaluate(parameters, &indexes)?, states.data_type())?;
+        let sources = (0..lists.len())
+            .map(|row| rows.binary_search(&row).map_or((0, row), |index| (1, index)));
+        states = interleave(&[&states, &results], &sources.collect_vec())?;
+    }
+    Ok(states)
+}

@@ -1,0 +1,136 @@
+//! `format` and `format_number`, which follow Java's `Formatter`.
+
+use std::sync::LazyLock;
+
+use datafusion::common::Result;
+use itertools::Itertools;
+use num_bigint::BigUint;
+use regex_automata::meta::Regex;
+
+use super::encodings::find_group;
+use super::formatting::{format_decimal, format_java_float};
+use super::value::Value;
+use super::{create_argument_error, create_unsupported_error};
+use crate::Kernel;
+use crate::result_size::check_allocation;
+
+static SPECIFIER: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"^(?<all>(?:(?<position>[0-9]+)\$)?(?<flags>[-+ 0,(]*)(?<width>[0-9]*)(?:\.(?<precision>[0-9]{1,4}))?(?<conversion>.))";
+    Regex::new(pattern).expect("the pattern is valid")
+});
+
+pub(super) const KERNELS: &[Kernel] = &[
+    define_kernel!("format", nullable |[pattern, values @ ..]| (!pattern.is_null()).then(|| format_values(pattern.as_text(), values)).transpose()?),
+    define_kernel!("format_number", |[count]| {
+        let (mut value, mut unit) = (count.as_float().trunc(), "");
+        for next_unit in ["K", "M", "B", "T", "Q"] {
+            if value.abs() >= 1000.0 {
+                (value, unit) = (value / 1000.0, next_unit);
+            }
+        }
+        let digits = round_digits(
+            &format!("{:.60}", value.abs()),
+            usize::from(value < 10.0) + usize::from(value < 100.0),
+        );
+        let digits = if digits.contains('.') {
+            digits.trim_end_matches('0').trim_end_matches('.')
+        } else {
+            &digits
+        };
+        format!("{}{digits}{unit}", if value < 0.0 { "-" } else { "" })
+    }),
+];
+
+fn format_values(pattern: &str, values: &[Value]) -> Result<String> {
+    let (mut output, mut rest, mut next_values) = (String::new(), pattern, values.iter());
+    let create_error =
+        || create_argument_error(format!("the format {pattern:?} does not match its arguments"));
+    while let Some((literal, specifier)) = rest.split_once('%') {
+        let get_part = find_group(&SPECIFIER, specifier).ok_or_else(create_error)?;
+        rest = &specifier[get_part("all").len()..];
+        let (flags, conversion, precision) =
+            (get_part("flags"), get_part("conversion"), get_part("precision").parse().ok());
+        let width = get_part("width").parse().unwrap_or(0_usize);
+        check_allocation("format", output.len().saturating_add(width))?;
+        let value = match get_part("position").parse::<usize>() {
+            _ if matches!(conversion, "%" | "n") => Some(&Value::Null),
+            Ok(position) => values.get(position.wrapping_sub(1)),
+            Err(_) => next_values.next(),
+        };
+        let text = match (conversion.to_lowercase().as_str(), value.ok_or_else(create_error)?) {
+            ("%", _) => "%".to_owned(),
+            ("n", _) => "\n".to_owned(),
+            ("b", value) => value.as_boolean().unwrap_or(!value.is_null()).to_string(),
+            ("s", value) | (_, value @ Value::Null) => {
+                format_plainly(value).chars().take(precision.unwrap_or(usize::MAX)).collect()
+            }
+            ("x", Value::Integer(value)) => add_sign(format!("{value:x}"), flags, width),
+            ("o", Value::Integer(value)) => add_sign(format!("{value:o}"), flags, width),
+            ("d", Value::Integer(value)) => add_sign(value.to_string(), flags, width),
+            ("f", Value::Float(value)) if !value.is_finite() => format_java_float(*value),
+            ("f", Value::Float(value)) => {
+                add_sign(round_digits(&value.to_string(), precision.unwrap_or(6)), flags, width)
+            }
+            ("f", &Value::Decimal(digits, scale)) => add_sign(
+                round_digits(&format_decimal(digits, scale), precision.unwrap_or(6)),
+                flags,
+                width,
+            ),
+            ("d" | "f" | "o" | "x", _) => return Err(create_error()),
+            _ => return Err(create_unsupported_error(format!("%{conversion} in format"))),
+        };
+        let text = if conversion.contains(char::is_uppercase) { text.to_uppercase() } else { text };
+        let padding = " ".repeat(width.saturating_sub(text.chars().count()));
+        output.extend(if flags.contains('-') {
+            [literal, &text, &padding]
+        } else {
+            [literal, &padding, &text]
+        });
+    }
+    Ok(output + rest)
+}
+
+fn format_plainly(value: &Value) -> String {
+    match *value {
+        Value::Null => "null".to_owned(),
+        Value::Boolean(value) => value.to_string(),
+        Value::Integer(value) => value.to_string(),
+        Value::Float(value) => format_java_float(value),
+        Value::Decimal(digits, scale) => format_decimal(digits, scale),
+        _ => value.as_text().to_owned(),
+    }
+}
+
+/// Rounds the decimal `number` half up to exactly `scale` fractional digits.
+fn round_digits(number: &str, scale: usize) -> String {
+    let magnitude = number.trim_start_matches('-');
+    let (whole, fraction) = magnitude.split_once('.').unwrap_or((magnitude, ""));
+    let digits: BigUint =
+        format!("{whole}{fraction:0<0$.0$}", scale + 1).parse().unwrap_or_default();
+    let digits = format!("{:0>1$}", ((digits + 5_u8) / 10_u8).to_string(), scale + 1);
+    let (whole, fraction) = digits.split_at(digits.len() - scale);
+    format!(
+        "{}{whole}{}{fraction}",
+        &number[..number.len() - magnitude.len()],
+        if scale > 0 { "." } else { "" }
+    )
+}
+
+/// Applies the `flags` for separators, signs and leading zeros to `number`.
+fn add_sign(number: String, flags: &str, width: usize) -> String {
+    let magnitude = number.trim_start_matches('-');
+    let (whole, fraction) = magnitude.split_at(magnitude.find('.').unwrap_or(magnitude.len()));
+    let mut groups = whole.as_bytes().rchunks(3).rev().map(String::from_utf8_lossy);
+    let digits = groups.join(if flags.contains(',') { "," } else { "" }) + fraction;
+    let (prefix, suffix) = match number.starts_with('-') {
+        true if flags.contains('(') => ("(", ")"),
+        true => ("-", ""),
+        false => (["+", " "].into_iter().find(|it| flags.contains(it)).unwrap_or_default(), ""),
+    };
+    let zero_count = if flags.contains('0') {
+        width.saturating_sub(prefix.len() + digits.len() + suffix.len())
+    } else {
+        0
+    };
+    format!("{prefix}{}{digits}{suffix}", "0".repeat(zero_count))
+}

@@ -1,0 +1,194 @@
+//! Comparisons. In Trino 434, NaN is neither equal to, less than nor greater than anything.
+
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{Expr, Operator, lit};
+use itertools::Itertools;
+use shoal_functions::foreign;
+
+use super::TrinoType::*;
+use super::{call_trino_kernel, split_zoned};
+use crate::dialects::Dialect;
+use crate::types::{
+    Bound, Kind, Modifier, Typer, call_builtin, create_case, is_constant, join_tests,
+};
+
+impl Typer {
+    /// Binds a comparison in any dialect.
+    pub(crate) fn compare_in_dialect(
+        &self,
+        left: Bound,
+        operator: Operator,
+        right: Bound,
+    ) -> Result<Bound> {
+        match self.dialect {
+            Dialect::Trino => {
+                self.compare_trino_values(left, operator, right).map(Bound::from_condition)
+            }
+            _ => self.bind_comparison(left, operator, right),
+        }
+    }
+
+    /// Converts the operands of a comparison with a subquery, in any dialect.
+    pub(crate) fn align_in_dialect(&self, pair: [Bound; 2]) -> Result<[Bound; 2]> {
+        if self.dialect != Dialect::Trino {
+            return Ok(pair);
+        }
+        let [value, column] = self.align_pair(pair)?;
+        Ok([value, refuse_nan(column, "a comparison with a subquery")?])
+    }
+
+    pub(crate) fn compare_trino_values(
+        &self,
+        left: Bound,
+        operator: Operator,
+        right: Bound,
+    ) -> Result<Expr> {
+        use Operator::{Eq, IsDistinctFrom, IsNotDistinctFrom, NotEq};
+        if operator == NotEq && left.get_trino_type().is_nested() {
+            return Ok(!self.compare_trino_values(left, Eq, right)?);
+        } else if operator == Eq
+            && [&left, &right].iter().all(|it| it.get_constructor_arguments().is_some())
+            && let Some((left, right)) =
+                left.list_fields().zip(right.list_fields()).filter(|it| it.0.len() == it.1.len())
+        {
+            let tests = left
+                .into_iter()
+                .zip(right)
+                .map(|(left, right)| self.compare_trino_values(left.1, Eq, right.1));
+            return Ok(tests.process_results(|it| it.tree_reduce(Expr::and))?.unwrap_or(lit(true)));
+        }
+        let [left, right] = self.align_pair([left, right])?;
+        match left.get_trino_type() {
+            _ if matches!(operator, IsDistinctFrom | IsNotDistinctFrom) => {
+                Ok(self.bind_comparison(left, operator, right)?.expr)
+            }
+            Array(_) | Map(..) | Row(_) => Ok(call_trino_kernel(
+                "compare",
+                [left.expr, right.expr, lit(operator.to_string())],
+                Boolean,
+            )?
+            .expr),
+            Real | Double => self.compare_floats(left, operator, right),
+            _ => Ok(self.bind_comparison(left, operator, right)?.expr),
+        }
+    }
+
+    pub(crate) fn bind_trino_in_list(
+        &self,
+        value: Bound,
+        mut list: Vec<Bound>,
+        is_negated: bool,
+    ) -> Result<Expr> {
+        let value_type = value.get_trino_type();
+        let has_floats = list.iter().chain([&value]).any(|it| it.get_kind() == Kind::Float);
+        if value_type.is_nested() || has_floats && !list.iter().all(|it| self.is_number(it)) {
+            let test = match value_type.is_nested() && list.len() > 1 {
+                true => self.search_nested_list(value, list)?,
+                false => {
+                    let tests = list
+                        .into_iter()
+                        .map(|it| self.compare_trino_values(value.clone(), Operator::Eq, it));
+                    join_tests(tests.try_collect()?)
+                }
+            };
+            return Ok(if is_negated { !test } else { test });
+        }
+        list.insert(0, value);
+        let mut list = self.align_operands(list)?;
+        self.bind_in_list(list.remove(0), list, is_negated)
+    }
+
+    /// Trino looks a row or an array up among the constants that hold no NULL, and compares it with the
+    /// other items. If there are none, a value that holds a NULL gives NULL.
+    fn search_nested_list(&self, value: Bound, list: Vec<Bound>) -> Result<Expr> {
+        let compare = |left: &Bound, right: &Bound| {
+            self.compare_trino_values(left.clone(), Operator::Eq, right.clone())
+        };
+        let (mut lookups, mut comparisons) = (Vec::new(), Vec::new());
+        for item in &list {
+            match self.evaluate_constant(&compare(item, item)?)? == Some(true.into()) {
+                true => lookups.push(compare(&value, item)?.is_true()),
+                false => comparisons.push(compare(&value, item)?),
+            }
+        }
+        if comparisons.is_empty() {
+            let is_determinate = compare(&value, &value)?.is_not_null();
+            comparisons.push(create_case(is_determinate, lit(false), None));
+        }
+        Ok(join_tests([lookups, comparisons].concat()))
+    }
+
+    fn align_pair(&self, pair: [Bound; 2]) -> Result<[Bound; 2]> {
+        Ok(self.align_operands(pair.into())?.try_into().expect("each operand has one result"))
+    }
+
+    /// Converts `operands` so that PostgreSQL's rules compare them as Trino does.
+    pub(crate) fn align_operands(&self, operands: Vec<Bound>) -> Result<Vec<Bound>> {
+        // A parameter that was sent as text, or a directory's name, takes the type of the others.
+        let is_untyped =
+            |it: &Bound| it.is_unknown() || it.sql_type.modifier == Modifier::PartitionValue;
+        let common = self
+            .find_common_trino_type(operands.iter().filter(|it| !is_untyped(it)), "a comparison")?;
+        let is_date_with_constants =
+            operands.iter().all(|it| is_constant(&it.expr) != (it.get_kind() == Kind::Date));
+        let convert = |operand: Bound| match &common {
+            // This leaves the column of dates as it is, so that it prunes files.
+            TimestampTz(..) if is_date_with_constants && operand.get_kind() == Kind::Date => {
+                Ok(operand)
+            }
+            TimestampTz(precision, _) => {
+                let zoned_type = self
+                    .get_zoned_type(&operand.get_trino_type())
+                    .unwrap_or(TimestampTz(*precision, None));
+                let (instant, _) = split_zoned(self.convert_trino(operand, &zoned_type)?);
+                if is_date_with_constants {
+                    self.convert_to_local(self.set_zone(instant, lit(self.get_trino_zone()))?)
+                } else {
+                    Ok(instant)
+                }
+            }
+            _ if common.is_float() || common.is_nested() => self.convert_trino(operand, &common),
+            _ => Ok(operand),
+        };
+        operands.into_iter().map(convert).collect()
+    }
+
+    /// Returns whether `value` is a constant other than NaN.
+    fn is_number(&self, value: &Bound) -> bool {
+        self.evaluate_constant(&value.expr)
+            .is_ok_and(|it| it.is_some_and(|it: ScalarValue| it.to_string() != "NaN"))
+    }
+
+    fn compare_floats(&self, left: Bound, operator: Operator, right: Bound) -> Result<Expr> {
+        // Shoal's NaN is the greatest value, so only one operand can make the comparison true.
+        let (suspect, other) = match operator {
+            Operator::Lt | Operator::LtEq => (&right, &left),
+            Operator::Eq | Operator::NotEq if !is_constant(&left.expr) => (&right, &left),
+            _ => (&left, &right),
+        };
+        let mut is_unordered = call_builtin("isnan", vec![suspect.expr.clone()]);
+        if other.expr.as_literal().is_none_or(ScalarValue::is_null) {
+            is_unordered = is_unordered.and(other.expr.clone().is_not_null());
+        }
+        let is_ordered = self.is_number(suspect);
+        let comparison = self.bind_comparison(left, operator, right)?.expr;
+        Ok(match operator {
+            _ if is_ordered => comparison,
+            Operator::NotEq => comparison.or(is_unordered),
+            _ => comparison.and(!is_unordered),
+        })
+    }
+}
+
+/// Returns `value`, which fails in a row in which it is NaN. `construct` would treat that otherwise than Trino.
+pub(super) fn refuse_nan(value: Bound, construct: &str) -> Result<Bound> {
+    if value.get_kind() != Kind::Float {
+        return Ok(value);
+    }
+    let message = lit(Dialect::Trino.create_refusal(format!("NaN in {construct}")).message);
+    let is_nan = call_builtin("isnan", vec![value.expr.clone()]);
+    Ok(Bound {
+        expr: foreign::REFUSE_IF.call([value.expr, is_nan, message], &value.sql_type.data_type)?,
+        ..value
+    })
+}

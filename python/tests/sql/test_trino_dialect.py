@@ -1,0 +1,71 @@
+"""Trino's dialect gives the answers that `python -m shoal_trino` has recorded from Trino 434."""
+
+import re
+from collections.abc import Iterator
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from shoal_check.cluster import Cluster, run_cluster
+from shoal_trino import recorded
+from shoal_trino.answers import Case, compare_answers, fetch_answer
+from shoal_trino.generated import generate_case
+from shoal_trino.tables import write_warehouse
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    directory = tmp_path_factory.mktemp("lake")
+    write_warehouse(directory)
+    with run_cluster(directory.as_uri(), node_count=2) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("path", recorded.list_files(), ids=lambda path: path.stem)
+def test_queries_give_the_recorded_answers(cluster, path: Path):
+    answers, failures = recorded.read_answers(recorded.ANSWERS_PATH), []
+    for case in recorded.list_cases(path):
+        actual = fetch_answer(cluster.get_http_url(), case)
+        outcome, details = compare_answers(case, answers[case.get_key()], actual)
+        if outcome not in ("agrees", "both fail"):
+            failures.append((case.sql, outcome, details))
+    assert failures == []
+
+
+def test_generated_queries_run(cluster):
+    answers = [fetch_answer(cluster.get_http_url(), generate_case(0, it)) for it in range(100)]
+    errors = [answer.error for answer in answers if answer.error]
+    assert [it for it in errors if not re.search("by zero|out of range|NaN", it)] == []
+
+
+@pytest.mark.parametrize(
+    ("expression", "cause"),
+    [
+        ("word_stem(s)", "function word_stem"),
+        ("to_char(day, 'YYYY')", "function to_char"),
+        ("skewness(i) OVER ()", "function skewness"),
+        ("CAST(s AS char(3))", "type char(3)"),
+        ("s ILIKE 'a'", "ILIKE"),
+        ("try(regexp_like(s, '(?=a)'))", "look-around"),
+        ("try(regexp_like(s, '[[:alpha:]]'))", "POSIX class"),
+        ("json_value(document, 'lax $.a ? (@ > 1)')", "JSON path"),
+        ("transform(counts, x -> random())", "random value in a lambda"),
+        ("max(f / f)", "NaN in max"),
+        ("ST_Point(f, f)", "geometry"),
+        ("\"$url_extract\"(url, 'host')", "$url_extract"),
+    ],
+)
+def test_missing_construct_is_refused_by_name(cluster, expression, cause):
+    answer = fetch_answer(cluster.get_http_url(), Case(f"SELECT {expression} FROM samples"))
+    assert cause in answer.error
+
+
+def test_setting_selects_the_dialect_on_the_postgresql_protocol(cluster):
+    sql = "SELECT 1.0 / 4, substr('abc', -1), i FROM freight.samples ORDER BY i DESC LIMIT 1"
+    with psycopg.connect(cluster.get_dsn(), autocommit=True) as connection:
+        assert list(map(str, connection.execute(sql).fetchone()))[1:] == ["abc", "None"]
+        connection.execute("SET shoal.dialect = 'trino'")
+        assert list(map(str, connection.execute(sql).fetchone())) == ["0.3", "c", "1234"]
+        sql = "SELECT count(*) FROM freight.samples WHERE day > %s AND s LIKE %s || '%%'"
+        assert connection.execute(sql, ["2030-01-01", "a"]).fetchall() == [(0,)]
