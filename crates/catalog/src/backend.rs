@@ -7,18 +7,20 @@ use shoal_core::Result;
 use shoal_sql::View;
 use shoal_storage::Storage;
 
-use crate::CatalogOptions;
 use crate::directory::Directory;
 use crate::iceberg::{ManifestCache, TableMetadata};
 use crate::metastore::{GlueCatalog, Metastore, MetastoreBackend, RestCatalog, SqlCatalog};
 use crate::peer_lookups::{LookupAnswer, LookupKind, PeerLookups};
 use crate::warehouse::Warehouse;
+use crate::{CatalogOptions, Committer};
 
 /// The longest name that common file systems allow for a directory.
 const MAX_NAME_BYTES: usize = 255;
 
 /// What a listed name refers to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
 pub enum ObjectKind {
     /// An Iceberg table or a Parquet directory.
     Table,
@@ -45,6 +47,8 @@ pub(crate) trait Backend: Send + Sync {
     async fn inspect_table(&self, namespace: &str, name: &str) -> Result<Option<TableState>> {
         self.pin_table(namespace, name).await
     }
+
+    fn create_committer(&self) -> Arc<dyn Committer>;
 
     /// Answers from a lookup that this node begins during this call.
     async fn answer_peer(
@@ -102,7 +106,7 @@ pub(crate) fn open_metastore(
 
 /// Returns whether `name` is exactly one segment of a path or URL, so that it cannot refer to
 /// another table than the one that a grant was checked for.
-pub(crate) fn is_valid_name(name: &str) -> bool {
+pub fn is_valid_name(name: &str) -> bool {
     !matches!(name, "" | "." | "..")
         && name.len() <= MAX_NAME_BYTES
         && !name

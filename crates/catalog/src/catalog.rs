@@ -23,7 +23,7 @@ use crate::iceberg::{
 use crate::known_objects::KnownObjects;
 use crate::peer_lookups::{LookupPeers, PeerLookups};
 use crate::table::Contents;
-use crate::{CatalogOptions, Table, create_unsupported_error};
+use crate::{CatalogOptions, Committer, Table, create_unsupported_error};
 
 const MAX_CONCURRENT_LISTINGS: usize = 8;
 
@@ -95,6 +95,11 @@ impl Catalog {
             known_objects: KnownObjects::new(),
             pinned_metadata: Mutex::default(),
         })
+    }
+
+    /// Returns the writing side of this catalog.
+    pub fn create_committer(&self) -> Arc<dyn Committer> {
+        self.backend.create_committer()
     }
 
     /// Shares later lookups with the other nodes of a cluster.

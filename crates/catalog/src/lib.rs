@@ -7,10 +7,12 @@
 //! - `iceberg` decodes metadata files, manifest lists and manifests, and matches deletes to data
 //!   files. `directory` turns a listing of plain Parquet files into a table.
 //! - `pruning` compares filters with column bounds. It does not depend on the table format.
+//! - `commit` changes a catalog, for the `writer` crate.
 //! - [`Table`] joins them as a DataFusion table provider.
 
 mod backend;
 mod catalog;
+mod commit;
 mod decode_budget;
 mod directory;
 mod file_groups;
@@ -32,11 +34,16 @@ mod table;
 mod tracker;
 mod warehouse;
 
-pub use backend::ObjectKind;
+pub use backend::{ObjectKind, is_valid_name};
 pub use catalog::{Catalog, CatalogObject, FailureReporter, TableVersions};
+pub use commit::{
+    CatalogChange, CommitError, CommitResult, Committer, StoredObject, find_equal_item, find_item,
+};
 pub use iceberg::MetadataTableKind;
+pub use iceberg::{Transform, parse_primitive_type};
 pub use options::CatalogOptions;
 pub use peer_lookups::LookupPeers;
+pub use pruning::compute_bucket;
 pub use table::{Table, check_field_uses};
 
 use shoal_core::{Error, ErrorKind};
@@ -44,6 +51,17 @@ use shoal_scan::contains_uuid;
 
 /// The number of tables whose latest metadata stays in memory.
 const MAX_TRACKED_TABLES: usize = 1024;
+
+/// Returns the directory for the manifests and metadata files of the table or view with this `metadata`.
+pub fn get_metadata_directory(metadata: &serde_json::Value) -> String {
+    match metadata["properties"]["write.metadata.path"].as_str() {
+        Some(url) => url.trim_end_matches('/').to_owned(),
+        None => format!(
+            "{}/metadata",
+            metadata["location"].as_str().unwrap_or_default().trim_end_matches('/')
+        ),
+    }
+}
 
 /// Creates the error for a file at `url` that violates its format.
 fn create_corrupt_error(url: &str, cause: impl std::fmt::Display) -> Error {

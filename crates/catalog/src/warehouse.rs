@@ -11,6 +11,7 @@ use shoal_storage::Storage;
 use tokio::runtime::Handle;
 
 use crate::backend::{Backend, ObjectKind, TableState, is_valid_name};
+use crate::commit::{Committer, HadoopCommitter};
 use crate::directory::{DirectoryLoader, detect_enclosing_format};
 use crate::hadoop::MetadataDirectory;
 use crate::iceberg::ManifestCache;
@@ -139,6 +140,10 @@ impl Backend for Warehouse {
             self.storage.report_absent_directory(&url);
         }
         Ok(table)
+    }
+
+    fn create_committer(&self) -> Arc<dyn Committer> {
+        Arc::new(HadoopCommitter { url: self.url.clone(), storage: self.storage.clone() })
     }
 
     async fn answer_peer(

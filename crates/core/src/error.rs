@@ -107,6 +107,10 @@ define_error_kinds! {
     InvalidText = "22P02",
     /// Bytes that are not a value of the requested type in binary format.
     InvalidBinary = "22P03",
+    /// The statement cannot be a part of a transaction.
+    ActiveTransaction = "25001",
+    /// A write has NULL for a required column.
+    NotNullViolation = "23502",
     /// A statement that would write.
     ReadOnly = "25006",
     /// A statement that needs a transaction block is outside one.
@@ -121,6 +125,12 @@ define_error_kinds! {
     UndefinedPortal = "34000",
     /// No such savepoint.
     UndefinedSavepoint = "3B001",
+    /// A namespace does not exist.
+    UndefinedSchema = "3F000",
+    /// A write has not committed, because of a concurrent one.
+    WriteConflict = "40001",
+    /// A write may or may not have committed.
+    UnknownOutcome = "40003",
     /// A statement that parses but cannot be planned.
     InvalidQuery = "42000",
     /// The user may not access the object.
@@ -141,6 +151,10 @@ define_error_kinds! {
     DuplicatePortal = "42P03",
     /// A prepared statement of that name exists.
     DuplicateStatement = "42P05",
+    /// A namespace of that name exists.
+    DuplicateSchema = "42P06",
+    /// A table or view of that name exists.
+    DuplicateTable = "42P07",
     /// The cluster refused the query before accepting it. The client may retry.
     Busy = "53000",
     /// The query exceeded its memory limit.

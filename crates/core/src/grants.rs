@@ -15,11 +15,12 @@ const WILDCARD: &str = "*";
 #[derive(Clone, Debug, Default)]
 pub struct Grants(Option<Arc<Restrictions>>);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Restrictions {
     /// `None` for an administrator.
     user: Option<String>,
     tables: Vec<TablePattern>,
+    write_tables: Vec<TablePattern>,
     highest_class: WorkloadClass,
 }
 
@@ -59,7 +60,12 @@ impl Grants {
     /// Creates the grants of a `user` who may read `tables`, run queries with at most the priority
     /// of `highest_class`, and manage only their own.
     pub fn new(user: &str, tables: Vec<TablePattern>, highest_class: WorkloadClass) -> Self {
-        Self(Some(Arc::new(Restrictions { user: Some(user.to_owned()), tables, highest_class })))
+        Self(Some(Arc::new(Restrictions {
+            user: Some(user.to_owned()),
+            tables,
+            write_tables: Vec::new(),
+            highest_class,
+        })))
     }
 
     /// Creates the grants of an administrator whose queries have at most the priority of
@@ -68,6 +74,7 @@ impl Grants {
         Self(Some(Arc::new(Restrictions {
             user: None,
             tables: vec![TablePattern::ALL],
+            write_tables: Vec::new(),
             highest_class,
         })))
     }
@@ -136,6 +143,25 @@ impl Grants {
     /// Returns the one user whose queries this user may see, or `None` for an administrator.
     pub fn get_visible_owner(&self) -> Option<&str> {
         self.0.as_ref()?.user.as_deref()
+    }
+
+    /// Also allows writing the tables of `write_tables`.
+    pub fn with_write_tables(self, write_tables: Vec<TablePattern>) -> Self {
+        Self(self.0.map(|it| Arc::new(Restrictions { write_tables, ..Arc::unwrap_or_clone(it) })))
+    }
+
+    /// Fails unless the user may write the table `name`, or every table of `namespace` if that is `None`.
+    pub fn check_write(&self, namespace: &str, name: Option<&str>) -> Result<()> {
+        let name = name.unwrap_or(WILDCARD);
+        let is_granted =
+            |it: &TablePattern| is_match(&it.namespace, namespace) && is_match(&it.name, name);
+        if self.0.as_ref().is_none_or(|it| it.write_tables.iter().any(is_granted)) {
+            return Ok(());
+        }
+        let message = format!(
+            "permission denied to write \"{namespace}.{name}\", which is not in write_tables"
+        );
+        Err(Error::new(ErrorKind::PermissionDenied, message))
     }
 
     fn has_pattern(&self, predicate: impl Fn(&TablePattern) -> bool) -> bool {

@@ -35,6 +35,7 @@ use shoal_core::{
     OutputSummary, QueryAccount, QueryId, QueryLimits, Resource, Result, UserKey, WorkloadClass,
 };
 use shoal_ledger::{Ledger, ResultChunk, ResultFile, ResultPart};
+use shoal_planner::WriteRunner;
 use shoal_scan::ScanContext;
 use shoal_sql::{convert_error, create_session_config, create_task_context};
 
@@ -110,9 +111,15 @@ pub struct Executor {
     results: Arc<dyn ResultStore>,
     result_limit_bytes: u64,
     limits: Arc<ArcSwap<LimitPolicy>>,
+    write_runner: OnceLock<Arc<WriteRunner>>,
 }
 
 impl Executor {
+    /// Lets attempts run the operators of writes.
+    pub fn set_write_runner(&self, runner: WriteRunner) {
+        _ = self.write_runner.set(Arc::new(runner));
+    }
+
     /// Starts the compute threads. They stop when the executor is dropped.
     pub fn new(
         node_id: NodeId,
@@ -135,6 +142,7 @@ impl Executor {
             store: Arc::new(QueryStore::new(&options, spill_limit_bytes)),
             peers,
             index_peers: OnceLock::new(),
+            write_runner: OnceLock::new(),
             results,
             result_limit_bytes: options.result_limit_bytes,
             limits: options.limits,

@@ -10,6 +10,8 @@ const FORMAT_VERSION: u32 = 3;
 /// The `format_version` of formats 1 and 2.
 pub(crate) const LEGACY_VERSION: u32 = 1;
 
+pub(crate) const WRITES_FEATURE: &str = "writes";
+
 /// Bodies are written on a query's critical path, so speed matters more than size.
 const COMPRESSION_LEVEL: i32 = -1;
 
@@ -36,8 +38,25 @@ pub(crate) fn encode_with_version(
     record: &impl Serialize,
     body: &[u8],
 ) -> Bytes {
+    encode_envelope(format_version, Vec::new(), record, body)
+}
+
+pub(crate) fn encode_requiring(
+    features: Vec<String>,
+    record: &impl Serialize,
+    body: &[u8],
+) -> Bytes {
+    encode_envelope(FORMAT_VERSION, features, record, body)
+}
+
+fn encode_envelope(
+    format_version: u32,
+    requires: Vec<String>,
+    record: &impl Serialize,
+    body: &[u8],
+) -> Bytes {
     let body_checksum = compute_checksum(body);
-    let envelope = Envelope { format_version, requires: Vec::new(), body_checksum, record };
+    let envelope = Envelope { format_version, requires, body_checksum, record };
     let mut bytes = serde_json::to_vec(&envelope).expect("records have only string keys");
     bytes.push(b'\n');
     bytes.extend_from_slice(body);
@@ -51,7 +70,9 @@ pub(crate) fn decode_record<T: DeserializeOwned>(key: &str, bytes: &Bytes) -> Re
     let envelope: Envelope<serde_json::Value> = serde_json::from_slice(&bytes[..line_end])
         .map_err(|error| report_corruption(key, error))?;
     let Envelope { format_version, requires, .. } = &envelope;
-    if ![LEGACY_VERSION, FORMAT_VERSION].contains(format_version) || !requires.is_empty() {
+    if ![LEGACY_VERSION, FORMAT_VERSION].contains(format_version)
+        || requires.iter().any(|it| it != WRITES_FEATURE)
+    {
         let message = format!(
             "ledger record {key} needs a later build: it has format {format_version} and requires {requires:?}"
         );

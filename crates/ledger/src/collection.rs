@@ -122,6 +122,7 @@ impl Ledger {
             if directory.starts_with(keys::FILES) {
                 self.retain_unused_files(&mut page, period).await;
             } else {
+                self.delete_files_of_writes(&page).await;
                 result = result.and(retain_logged_manifests(&mut page, log, may_append).await);
             }
             self.delete_keys(page.into_iter().map(|entry| entry.key).collect()).await?;

@@ -99,6 +99,12 @@ pub(crate) fn format_manifest(query_id: QueryId) -> String {
     format!("{RESULTS}/{period}/{}.manifest", find_shared_id(query_id).unwrap_or(query_id))
 }
 
+pub(crate) const FIRST_WRITE_STEP_SUFFIX: &str = ".step-0";
+
+pub(crate) fn format_write_step(query_id: QueryId, index: usize) -> String {
+    format_manifest(query_id).replace(".manifest", &format!(".step-{index}"))
+}
+
 pub(crate) fn format_legacy_manifest(query_id: QueryId) -> String {
     format!("{}.manifest", format_legacy_stem(query_id))
 }

@@ -36,6 +36,7 @@ mod tests;
 mod unused_files;
 mod views;
 mod write_fence;
+mod writes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -57,6 +58,7 @@ pub use records::{
 pub use results::{MAX_INLINE_BYTES, ResultChunk, ResultPart};
 pub use retention::MIN_RETENTION;
 pub use store::{ListEntry, PAGE_SIZE, RecordStore, StoredObject};
+pub use writes::{WriteMarker, WriteResolver};
 
 use crate::clock::StoreClock;
 use crate::file_budget::FileBudget;
@@ -78,6 +80,7 @@ pub struct Ledger {
     /// For the manifests that name result files. Each stays until the query has a manifest.
     result_fences: Mutex<BTreeMap<QueryId, Arc<WriteFence>>>,
     swept_directories: [SweptDirectory; 2],
+    write_resolver: std::sync::OnceLock<std::sync::Weak<dyn WriteResolver>>,
 }
 
 impl Ledger {
@@ -95,6 +98,7 @@ impl Ledger {
             written_files: Mutex::default(),
             result_fences: Mutex::default(),
             swept_directories: SweptDirectory::create_all(),
+            write_resolver: Default::default(),
         }
     }
 

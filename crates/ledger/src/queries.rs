@@ -11,8 +11,8 @@ use serde::de::DeserializeOwned;
 use shoal_core::{Error, ErrorKind, NodeId, QueryGraph, QueryId, Result};
 
 use crate::codec::{
-    LEGACY_VERSION, decode_body, decode_record, encode_body, encode_record, encode_with_version,
-    report_corruption,
+    LEGACY_VERSION, decode_body, decode_record, encode_body, encode_record, encode_requiring,
+    encode_with_version, report_corruption,
 };
 use crate::ids::{find_shared_id, list_manifest_ids};
 use crate::{Epoch, Ledger, Manifest, Outcome, Period, QueryHeader, StoreTime, keys};
@@ -98,7 +98,7 @@ impl Ledger {
 
     async fn create_accept_record(&self, header: &QueryHeader, graph: &QueryGraph) -> Result<bool> {
         count_write("accept");
-        let record = encode_record(header, &encode_body(graph));
+        let record = encode_requiring(header.list_required_features(), header, &encode_body(graph));
         let key = keys::format_accept(header.query_id);
         let (other, ()) =
             try_join!(self.store.create(&key, record), self.write_heartbeat(header.query_id))?;
@@ -340,6 +340,7 @@ impl Ledger {
     /// After an error the outcome is unknown, and nothing of it may reach a client.
     pub async fn commit(&self, manifest: Manifest) -> Result<Arc<Manifest>> {
         count_write("manifest");
+        let manifest = self.resolve_write(manifest).await?;
         let query_id = manifest.header.query_id;
         let winner = self.observe_commit(self.write_manifest(manifest)).await?;
         let age = self.get_store_time().measure_since(winner.header.accepted_at);
@@ -478,6 +479,11 @@ pub fn report_unknown_query(query_id: QueryId) -> Error {
 }
 
 impl QueryHeader {
+    /// A build without writes would cancel one that is committing.
+    fn list_required_features(&self) -> Vec<String> {
+        Vec::from_iter(self.write.as_ref().map(|_| crate::codec::WRITES_FEATURE.to_owned()))
+    }
+
     /// Returns the header as a record, for another node.
     pub fn encode(&self) -> Bytes {
         encode_record(self, &[])

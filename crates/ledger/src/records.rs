@@ -77,6 +77,9 @@ pub struct QueryHeader {
     /// Set if the query takes the outcome of an identical query with this key, where it can.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub followed_key: Option<[u8; 16]>,
+    /// Set if the query changes a catalog.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub write: Option<crate::WriteMarker>,
 }
 
 impl QueryHeader {

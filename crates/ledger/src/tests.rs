@@ -191,6 +191,7 @@ impl TestNode {
             statement_timeout: None,
             takeover_timeout: None,
             followed_key: None,
+            write: None,
         }
     }
 

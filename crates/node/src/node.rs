@@ -20,6 +20,7 @@ use shoal_scan::{DamagedFiles, DiskCache, ScanContext};
 use shoal_scheduler::{Event, Mechanism};
 use shoal_server::{Drain, RequestMemory, serve_flight, serve_http, serve_postgres};
 use shoal_storage::Storage;
+use shoal_writer::Writer;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{Mutex, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
@@ -160,6 +161,8 @@ impl Node {
         catalog.set_peers(Arc::new(LookupClient { node_id: id, cluster: cluster.clone() }));
         let scan = create_scan_context(&options, storage.clone(), catalog.get_damaged_files());
         let executor = create_executor(id, &options, scan.clone(), &cluster, Arc::clone(&ledger))?;
+        let writer = Writer::new(catalog.clone(), ledger.clone(), storage.clone());
+        executor.set_write_runner(writer.clone().create_runner());
         let crash_markers = CrashMarkers::new(id, Arc::clone(&ledger));
         let memory_guard = start_memory_guard(&options, &scan, &executor, crash_markers)
             .map_err(report_failure)?;
@@ -231,15 +234,21 @@ impl Node {
             executor: executor.clone(),
             plan_memory,
             planning_permits: Semaphore::new(MAX_PLANNED_MIB).into(),
-            planner: Arc::new(QueryPlanner::new(
-                options.get_plan_template_bytes(),
-                catalog.clone(),
-                create_system_tables(&monitor, storage.clone(), &options).await?,
-                backends.clone(),
-                limiter.clone(),
-                CatalogRouter { forwarder: forwarder.clone(), store_access: store_access.clone() },
-                ledger.clone(),
-            )),
+            planner: Arc::new(
+                QueryPlanner::new(
+                    options.get_plan_template_bytes(),
+                    catalog.clone(),
+                    create_system_tables(&monitor, storage.clone(), &options).await?,
+                    backends.clone(),
+                    limiter.clone(),
+                    CatalogRouter {
+                        forwarder: forwarder.clone(),
+                        store_access: store_access.clone(),
+                    },
+                    ledger.clone(),
+                )
+                .with_writer(options.allows_writes.then_some(writer)),
+            ),
             backends,
             split_options: options.create_split_options(),
             limiter,

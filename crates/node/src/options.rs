@@ -68,6 +68,8 @@ pub struct NodeOptions {
     pub result_retention: Duration,
     /// The most that this node's attempts write to the ledger for one query's result.
     pub result_limit_bytes: u64,
+    /// Whether statements may change the catalog.
+    pub allows_writes: bool,
     /// The most that the result files of all queries and nodes take in the ledger.
     pub result_storage_limit_bytes: Option<u64>,
     /// The limits of single queries, by workload class and user. A replacement applies to later queries.

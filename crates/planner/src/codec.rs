@@ -22,7 +22,6 @@ use shoal_core::StageInput;
 use shoal_scan::{ScanSpec, Split, TableScanExec};
 use shoal_sql::ValueSet;
 
-use crate::PlanRef;
 use crate::claims::{decode_scan_ranges, encode_scan_ranges};
 use crate::fragment::{decode_schema, encode_schema};
 use crate::nesting::{NestingConverter, run_with_stack};
@@ -30,6 +29,7 @@ use crate::operators::key_filter::KeyFilter;
 use crate::operators::{Concat, Exchange, OperatorExec};
 use crate::ordering::hide_untrusted_claims;
 use crate::skew::SkewOperator;
+use crate::{PlanRef, WriteOperator};
 
 /// An operator without its children. Fragments are stored in the ledger: only append variants.
 #[derive(Serialize, Deserialize)]
@@ -42,6 +42,7 @@ enum Operator {
     Skew(SkewOperator),
     KeyFilter(KeyFilter),
     IndexedScan(Box<Self>),
+    Write(WriteOperator),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -119,6 +120,8 @@ fn describe_operator(plan: &PlanRef) -> Result<Operator> {
         Operator::Skew(operator.clone())
     } else if let Some(operator) = OperatorExec::<KeyFilter>::find_operator(plan) {
         Operator::KeyFilter(operator.clone())
+    } else if let Some(operator) = OperatorExec::<WriteOperator>::find_operator(plan) {
+        Operator::Write(operator.clone())
     } else {
         return not_impl_err!("operator {} cannot be sent to a worker", plan.name());
     })
@@ -157,6 +160,7 @@ fn create_operator(
         }
         Operator::WorkTable { name } => Arc::new(WorkTableExec::new(name, schema, None)?),
         Operator::KeyFilter(operator) => operator.create_plan(inputs.to_vec()),
+        Operator::Write(operator) => OperatorExec::create_plan(operator, inputs.to_vec(), schema),
         Operator::Skew(operator) => OperatorExec::create_plan(operator, inputs.to_vec(), schema),
     })
 }

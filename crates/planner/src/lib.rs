@@ -38,6 +38,7 @@ pub use claims::add_claim_checks;
 pub use digest::compute_digest;
 pub use fragment::{BucketRule, Fragment, TaskDescriptor, TaskReuse, decode_schema};
 pub use hash::assign_buckets;
+pub use operators::write::{WriteOperator, WritePhase, WriteRunner};
 pub use operators::{
     BatchStream, Exchange, OperatorExec, RowSource, StreamOperator, cast_batch, compact_batch,
     is_full_sort, map_columns, measure_batch, measure_column, replace_full_sort,

@@ -2,10 +2,12 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::array::AsArray;
+use arrow::datatypes::{DataType, Int64Type, SchemaRef};
 use arrow::record_batch::RecordBatch;
 use async_trait::async_trait;
 use datafusion::scalar::ScalarValue;
+use futures::TryStreamExt;
 use futures::stream::{self, BoxStream};
 use shoal_core::{AccountLease, Error, ErrorKind, QueryId, QueryStatus, Result};
 use shoal_monitor::{Overview, QueryRecord, QueryReport};
@@ -52,6 +54,16 @@ pub struct QueryResult {
     pub schema: SchemaRef,
     /// Polled only as fast as the client reads.
     pub batches: BoxStream<'static, Result<RecordBatch>>,
+}
+
+impl QueryResult {
+    /// Returns the only value of a write's result.
+    pub(crate) async fn read_written_count(&mut self) -> Result<i64> {
+        let batches: Vec<_> = (&mut self.batches).try_collect().await?;
+        let counts =
+            batches.iter().filter_map(|it| it.columns().first()?.as_primitive_opt::<Int64Type>());
+        Ok(counts.flatten().flatten().sum())
+    }
 }
 
 impl From<RecordBatch> for QueryResult {

@@ -106,6 +106,9 @@ pub(crate) struct NodeArguments {
     /// A query fails once this node's tasks have written this much of its result to the ledger
     #[arg(long, value_name = "SIZE", default_value = "16GiB")]
     result_limit: ByteSize,
+    /// Allow statements that write Iceberg tables; with users, each also needs `write_tables`
+    #[arg(long)]
+    allow_writes: bool,
     /// The most that the result files of the whole cluster take in the ledger; keep it below the store's capacity [default: no limit]
     #[arg(long, value_name = "SIZE")]
     result_storage_limit: Option<ByteSize>,
@@ -188,6 +191,7 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         disk_cache_bytes: arguments.disk_cache_limit.unwrap_or(memory_limit * 10_u64).as_u64(),
         spill_limit_bytes: arguments.spill_limit.unwrap_or(memory_limit * 20_u64).as_u64(),
         result_retention: arguments.result_retention,
+        allows_writes: arguments.allow_writes,
         result_storage_limit_bytes: arguments.result_storage_limit.map(|size| size.as_u64()),
         result_limit_bytes: arguments.result_limit.as_u64(),
         limits: Arc::new(ArcSwap::from_pointee(config.limits)),

@@ -190,6 +190,7 @@ impl Node {
             listing_grants: Default::default(),
             takeover_timeout: Some(TAKEOVER_TIMEOUT),
             followed_key: None,
+            write: None,
         }
     }
 }

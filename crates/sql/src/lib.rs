@@ -1,6 +1,6 @@
 //! Shoal's SQL dialect: from a client's text to an optimised single-node physical plan.
 //!
-//! DataFusion plans and executes. This crate keeps it read-only, and replaces its behaviour
+//! DataFusion plans and executes. This crate keeps it from writing, and replaces its behaviour
 //! wherever PostgreSQL gives the same syntax another meaning. It knows nothing of the catalog or
 //! the cluster: tables come from a [`TableResolver`].
 
@@ -21,7 +21,9 @@ mod types;
 pub use context::{create_session_config, create_task_context};
 pub use dialects::Dialect;
 pub use optimize::{add_required_sorts, derive_trusted_ordering};
-pub use parse::substitute_parameters;
+pub use parse::{
+    COMMAND_METADATA_KEY, OnConflict, TableDefinition, Write, WriteAction, substitute_parameters,
+};
 pub use parse::{CopyFormat, CopyOptions, CursorCommand, Query, Reattach, Statement};
 pub use parse::{MAX_NESTING_DEPTH, MAX_SQL_BYTES, parse, parse_in_dialect, visit_statements};
 pub use planner::{Description, JSONB_PARAMETER_TYPE, PlannedQuery, SqlPlanner};

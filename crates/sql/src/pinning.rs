@@ -74,7 +74,7 @@ impl Scope {
 impl Pinner<'_> {
     async fn pin_query(&self, query: &Query, scope: Scope) -> Result<TableSources> {
         let mut mentions = Vec::new();
-        for mention in &query.0.tables {
+        for mention in &query.parsed.tables {
             if mention.database != scope.catalog_name {
                 mention.check_database(self.session.get_database())?;
             }
@@ -94,7 +94,12 @@ impl Pinner<'_> {
         )
         .await?
         {
-            if query.0.tables.iter().any(|it| it.reference == reference && it.namespace.is_none()) {
+            if query
+                .parsed
+                .tables
+                .iter()
+                .any(|it| it.reference == reference && it.namespace.is_none())
+            {
                 sources.namespaces.insert(name.name.clone(), name.namespace.clone());
             }
             match relation {

@@ -15,6 +15,7 @@ mod renewal;
 mod request;
 mod text;
 mod vending;
+mod writes;
 
 use std::collections::HashMap;
 use std::ops::Range;

@@ -22,8 +22,8 @@ use crate::shared_lookup::SharedLookup;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct MetadataFile {
     pub url: String,
-    version: u64,
-    suffix: String,
+    pub version: u64,
+    pub suffix: String,
     pub size: u64,
     /// It detects a table that was dropped and recreated.
     e_tag: Option<String>,

@@ -361,7 +361,7 @@ impl TableMetadata {
     }
 }
 
-pub(super) fn parse_document<T: DeserializeOwned>(
+pub(crate) fn parse_document<T: DeserializeOwned>(
     url: &str,
     bytes: &[u8],
     max_bytes: u64,

@@ -41,9 +41,11 @@ pub(crate) struct PartitionField {
     pub name: String,
 }
 
+/// The function from a column to its partition value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(from = "String")]
-pub(crate) enum Transform {
+#[expect(missing_docs, reason = "the specification defines them")]
+pub enum Transform {
     Identity,
     Bucket(u32),
     Truncate(u32),

@@ -245,7 +245,8 @@ impl Converter {
     }
 }
 
-fn parse_primitive_type(name: &str) -> Option<DataType> {
+/// Returns the Arrow type in which the Iceberg type `name` is stored.
+pub fn parse_primitive_type(name: &str) -> Option<DataType> {
     Some(match name {
         "boolean" => DataType::Boolean,
         "int" => DataType::Int32,

@@ -21,12 +21,12 @@ pub(crate) use self::rest::RestCatalog;
 use self::retries::RetryPolicy;
 pub(crate) use self::sql::SqlCatalog;
 use crate::backend::{Backend, ObjectKind, TableState};
-use crate::contains_uuid;
 use crate::decode_budget::DecodeBudget;
 use crate::iceberg::{ManifestCache, TableMetadata, parse_view};
 use crate::memory::TableCache;
 use crate::peer_lookups::{LookupAnswer, LookupKind, PeerLookups};
 use crate::shared_lookup::SharedLookup;
+use crate::{Committer, contains_uuid};
 
 /// Limits the lookups of a table whose metadata file is outside the directories of its credentials.
 const MAX_AUTHORIZATION_COUNT: usize = 3;
@@ -36,6 +36,8 @@ const MAX_AUTHORIZATION_COUNT: usize = 3;
 pub(crate) trait Metastore: Send + Sync {
     /// Sends a cheap request that needs the same credentials as the others.
     async fn check_access(&self) -> Result<()>;
+
+    fn create_committer(self: Arc<Self>, storage: Storage) -> Arc<dyn Committer>;
 
     /// Finds a table or a view.
     async fn look_up_object(
@@ -240,6 +242,10 @@ impl Backend for MetastoreBackend {
             }
         }
         Ok(version.map(|version| version.state))
+    }
+
+    fn create_committer(&self) -> Arc<dyn Committer> {
+        self.metastore.clone().create_committer(self.storage.clone())
     }
 
     async fn answer_peer(

@@ -51,12 +51,13 @@ impl RetryPolicy {
     where
         F: Future<Output = Result<T>>,
     {
-        let send_with_timeout = || async {
-            timeout(REQUEST_TIMEOUT, send()).await.unwrap_or_else(|_| {
-                let cause = format!("no response within {REQUEST_TIMEOUT:?}");
-                Err(create_service_error(ErrorKind::Unavailable, cause))
-            })
-        };
-        self.0.run_with_delay(RequestClass::Metadata, send_with_timeout, get_retry_delay).await
+        self.0.run_with_delay(RequestClass::Metadata, || send_once(send()), get_retry_delay).await
     }
+}
+
+pub(super) async fn send_once<T>(request: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(REQUEST_TIMEOUT, request).await.unwrap_or_else(|_| {
+        let cause = format!("no response within {REQUEST_TIMEOUT:?}");
+        Err(create_service_error(ErrorKind::Unavailable, cause))
+    })
 }

@@ -122,7 +122,7 @@ pub(crate) fn decode_bound(bytes: &[u8], data_type: &DataType) -> Option<Key> {
 }
 
 /// Applies Iceberg's `bucket[bucket_count]` transform, if it is defined for `value`.
-pub(crate) fn compute_bucket(value: &Constant, bucket_count: u32) -> Option<Key> {
+pub fn compute_bucket(value: &Constant, bucket_count: u32) -> Option<i128> {
     let hash = match value {
         Constant::Integer(value) => murmur3_32_of_slice(&value.to_le_bytes(), 0),
         Constant::Decimal(value) => {

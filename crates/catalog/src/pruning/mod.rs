@@ -16,9 +16,9 @@ mod thresholds;
 
 pub(crate) use bounds::{Bounds, BoundsIndex, BoundsIndexBuilder, Dimension};
 pub(crate) use compiler::compile_filters;
+pub use key::compute_bucket;
 pub(crate) use key::{
-    Key, KeyRange, MICROS_PER_DAY, compute_bucket, decode_bound, encode_constant, has_same_keys,
-    is_byte_type,
+    Key, KeyRange, MICROS_PER_DAY, decode_bound, encode_constant, has_same_keys, is_byte_type,
 };
 pub(crate) use partition_filter::PartitionFilter;
 pub(crate) use predicate::Predicate;

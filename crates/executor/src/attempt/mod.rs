@@ -189,7 +189,11 @@ impl Attempt<'_> {
             Arc::clone(&query.spill_file),
         )
         .with_digest(fragment.result_schema.is_none() && !is_deterministic(&fragment.plan));
-        let context = resources.create_context(&executor.context, &query.memory)?;
+        let context = resources.create_context(
+            &executor.context,
+            &query.memory,
+            Some(assignment.query_id),
+        )?;
         let uploader = (fragment.result_schema.clone())
             .map(|schema| Uploader::new(executor, assignment.query_id, query, schema));
         let compute =

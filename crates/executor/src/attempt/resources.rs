@@ -26,6 +26,7 @@ pub(crate) struct AttemptResources {
     pub(crate) is_input_streamed: bool,
     pub(crate) spilled_bytes: AtomicU64,
     pub(crate) hot_keys: Arc<HotKeyCounters>,
+    write_runner: Option<Arc<shoal_planner::WriteRunner>>,
 }
 
 impl AttemptResources {
@@ -41,6 +42,7 @@ impl AttemptResources {
             is_input_streamed,
             spilled_bytes: AtomicU64::new(0),
             hot_keys: Arc::default(),
+            write_runner: executor.write_runner.get().cloned(),
         })
     }
 
@@ -49,10 +51,14 @@ impl AttemptResources {
         self: &Arc<Self>,
         node_context: &TaskContext,
         memory: &QueryMemory,
+        query_id: Option<shoal_core::QueryId>,
     ) -> Result<Arc<TaskContext>> {
-        let config = (node_context.session_config().clone())
+        let mut config = (node_context.session_config().clone())
             .with_extension(Arc::clone(self))
             .with_extension(Arc::clone(&self.hot_keys));
+        if let Some((runner, query_id)) = self.write_runner.clone().zip(query_id) {
+            config = config.with_extension(runner).with_extension(Arc::new(query_id));
+        }
         let memory_pool = Arc::clone(&memory.operators);
         let (directory, budget) =
             (Arc::clone(&self.spill_directory), Arc::clone(&self.spill_budget));

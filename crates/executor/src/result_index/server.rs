@@ -105,8 +105,11 @@ async fn merge_results(
     }
     let plan = combine_results(&plan, results, &|_| unreachable!("the index holds no scans"))?;
     let memory = executor.store.memory.create_query_memory();
-    let context = AttemptResources::new(executor, &memory, false)
-        .create_context(&executor.context, &memory)?;
+    let context = AttemptResources::new(executor, &memory, false).create_context(
+        &executor.context,
+        &memory,
+        None,
+    )?;
     // It precedes the other work of its class, because a late merge causes many more tasks.
     let priority = Priority { class, accepted_at_micros: 0 };
     let share = executor.pool.create_share(Arc::clone(&memory.account), priority, user);

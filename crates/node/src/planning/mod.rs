@@ -6,6 +6,7 @@ pub(crate) mod predictions;
 pub(crate) mod resolver;
 mod view_bindings;
 pub(crate) mod virtual_tables;
+mod writes;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -14,14 +15,16 @@ use std::time::Duration;
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::datasource::memory::MemorySourceConfig;
 use datafusion::scalar::ScalarValue;
+use futures::FutureExt;
 use itertools::Either;
 use shoal_catalog::Catalog;
 use shoal_core::{QueryGraph, RequiredGrants, Result, Snapshots};
-use shoal_ledger::Ledger;
+use shoal_ledger::{Ledger, WriteMarker};
 use shoal_pgcatalog::{Backends, QueryLimiter, SystemCatalog};
 use shoal_planner::{SplitOptions, StagedPlan, check_scan_size, plan_stages};
 use shoal_server::QueryRequest;
 use shoal_sql::{Description, PlannedQuery, Query, Session, SqlPlanner, convert_error};
+use shoal_writer::Writer;
 
 use self::view_bindings::ViewBindings;
 use crate::VirtualTables;
@@ -46,10 +49,13 @@ pub(crate) struct PinnedPlan {
     pub(crate) tables: BTreeSet<(String, String)>,
     /// See [`shoal_ledger::QueryHeader::listing_grants`].
     pub(crate) listing_grants: RequiredGrants,
+    pub(crate) write: Option<WriteMarker>,
 }
 
 pub(crate) struct QueryPlanner {
     sql: SqlPlanner,
+    /// `None` at a node that accepts no writes.
+    writer: Option<Arc<Writer>>,
     pub(crate) tables: Arc<Tables>,
     pub(crate) system_catalog: Arc<SystemCatalog>,
 }
@@ -68,9 +74,14 @@ impl QueryPlanner {
         let tables = Arc::new(Tables { catalog, virtual_tables, view_bindings, router });
         Self {
             sql: SqlPlanner::new().with_templates(template_bytes),
+            writer: None,
             system_catalog: SystemCatalog::new(tables.clone(), backends, limiter),
             tables,
         }
+    }
+
+    pub(crate) fn with_writer(self, writer: Option<Arc<Writer>>) -> Self {
+        Self { writer, ..self }
     }
 
     pub(crate) async fn describe_query(
@@ -82,14 +93,13 @@ impl QueryPlanner {
         if query.is_catalog_query() {
             return self.system_catalog.describe_query(session, query, declared_types).await;
         }
-        self.sql
-            .describe(
-                session,
-                query,
-                declared_types,
-                &SnapshotRecorder::new(&self.tables, &self.system_catalog, session),
-            )
-            .await
+        let tables = SnapshotRecorder::new(&self.tables, &self.system_catalog, session);
+        match query.get_write() {
+            Some(write) => {
+                self.describe_write(session, query, write, declared_types, &tables).boxed().await
+            }
+            None => self.sql.describe(session, query, declared_types, &tables).await,
+        }
     }
 
     /// See [`SqlPlanner::plan_or_reuse`] for `find_graph`.
@@ -103,7 +113,13 @@ impl QueryPlanner {
     ) -> Result<PinnedPlan> {
         let mut tables = SnapshotRecorder::new(&self.tables, &self.system_catalog, session);
         tables.predictions = predictions;
-        let planned = if query.is_catalog_query() {
+        let mut marker = None;
+        let planned = if let Some(write) = query.get_write() {
+            let planned =
+                self.plan_write(session, query, write, parameters, &tables).boxed().await?;
+            marker = Some(planned.1);
+            Either::Left(planned.0)
+        } else if query.is_catalog_query() {
             Either::Left(self.plan_catalog_query(session, query, parameters).await?)
         } else {
             let session = match query.may_call_function("current_schema") {
@@ -127,6 +143,7 @@ impl QueryPlanner {
             snapshots: tables.snapshots.into_inner(),
             tables: tables.names.into_inner(),
             listing_grants: listing_grants.unwrap_or_default(),
+            write: marker,
         })
     }
 

@@ -303,7 +303,7 @@ impl NodeService {
         let session = &request.session;
         let (class, user) = (session.get_workload_class(), session.get_user().to_owned());
         let reservation = self.control.start_planning(AdmissionRequest { class, user }).await?;
-        let is_keyed = key.is_some() || is_forwarded;
+        let is_keyed = key.is_some() || is_forwarded || request.query.get_write().is_some();
         let retention = self.choose_retention(query_id, is_forwarded);
         // A transaction keeps the objects that its queries pin.
         let planned = if is_keyed || session.get_pinned_objects().is_some() {
@@ -429,15 +429,16 @@ impl NodeService {
                 let (key, role) = (derive_sharing_key(&request, digest, limits), &mut role);
                 async move { sharing.join_queries(key?, role).await }
             };
-            let PinnedPlan { source, catalog_time, snapshots, tables, listing_grants } = planner
-                .plan_query(
-                    &request,
-                    &options,
-                    limits.scan_bytes,
-                    predictions.as_deref(),
-                    find_graph,
-                )
-                .await?;
+            let PinnedPlan { source, catalog_time, snapshots, tables, listing_grants, write } =
+                planner
+                    .plan_query(
+                        &request,
+                        &options,
+                        limits.scan_bytes,
+                        predictions.as_deref(),
+                        find_graph,
+                    )
+                    .await?;
             let parameters = request.parameters.iter().map(ToString::to_string).collect();
             let graph = match source {
                 PlanSource::Planned(stages, schema) => {
@@ -446,9 +447,9 @@ impl NodeService {
                 }
                 PlanSource::Reused(graph) => graph,
             };
-            Ok((graph, role, parameters, catalog_time, snapshots, tables, listing_grants))
+            Ok((graph, role, parameters, catalog_time, snapshots, tables, listing_grants, write))
         };
-        let (graph, role, parameters, catalog_time, snapshots, tables, listing_grants) =
+        let (graph, role, parameters, catalog_time, snapshots, tables, listing_grants, write) =
             self.run_planning(request, plan).await?;
         let graph = self.plan_memory.admit_graph(graph, class, is_memory_short())?;
         let role = role.defer_to_peers(&graph).await;
@@ -470,6 +471,7 @@ impl NodeService {
             // A query that ran for longer would expire without an outcome.
             statement_timeout: Some(self.limiter.get_run_time(&session).min(retention)),
             takeover_timeout: session.get_takeover_timeout(),
+            write,
             followed_key: role.get_followed_key(),
         };
         let planning_time = started_at.elapsed();

@@ -10,6 +10,7 @@ mod positional_window;
 mod sizes;
 mod specialization;
 pub(crate) mod transform;
+pub(crate) mod write;
 
 use std::sync::Arc;
 

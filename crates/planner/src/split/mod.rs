@@ -36,6 +36,7 @@ mod sorted_result;
 mod top_per_key;
 mod top_rows;
 mod window;
+mod write;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -78,7 +79,7 @@ use crate::ordering::{
     has_order, is_explicitly_sorted, rebuild_plan, requires_child_order, sort_plan,
 };
 use crate::stages::PlannedStage;
-use crate::{PlanRef, SplitOptions};
+use crate::{PlanRef, SplitOptions, WriteOperator};
 
 /// The scheduler runs small buckets together, so unneeded buckets cost little.
 const MIN_BUCKET_COUNT: u64 = 16;
@@ -178,6 +179,8 @@ impl<'a> Splitter<'a> {
         if let Some(scan) = plan.downcast_ref::<TableScanExec>() {
             let distribution = Distribution::Scan(vec![Arc::clone(plan)]);
             Ok(Subplan { plan: Arc::new(scan.with_splits(Vec::new())), distribution })
+        } else if let Some(operator) = OperatorExec::<WriteOperator>::find_operator(plan) {
+            self.split_write(operator, plan.children()[0])
         } else if let Some(cte) = plan.downcast_ref::<MaterializedCteExec>() {
             let body = Arc::clone(cte.body());
             self.materialized_ctes.insert(cte.buffer().id(), MaterializedCte::Unread { body });

@@ -134,6 +134,7 @@ fn create_header(class: WorkloadClass) -> QueryHeader {
         listing_grants: Default::default(),
         takeover_timeout: None,
         followed_key: None,
+        write: None,
     }
 }
 

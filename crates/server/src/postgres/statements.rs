@@ -41,7 +41,7 @@ impl Connection {
                 return Err(error.into());
             }
             let schema = match statement {
-                Statement::Query(_) => Some(description.schema),
+                Statement::Query(_) if query.get_write().is_none() => Some(description.schema),
                 Statement::Explain { .. } => Some(create_text_schema(EXPLAIN_COLUMNS)),
                 _ => None,
             };
@@ -86,6 +86,9 @@ impl Connection {
         self.transaction.start_statement();
         self.result_query_id = None;
         let tag = match statement {
+            Statement::Query(query) if query.get_write().is_some() => {
+                return self.run_write(query, parameters).await;
+            }
             Statement::Query(query) => {
                 return Ok(Outcome::Rows(self.run_query(query, parameters).await?));
             }
@@ -226,6 +229,28 @@ impl Connection {
         }
         let id = self.submit_query(query, parameters).await?;
         self.wait_for_result(id).await
+    }
+
+    /// A write commits by itself, so `ROLLBACK` could not undo it.
+    async fn run_write(
+        &mut self,
+        query: Query,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<Outcome, Failure> {
+        let write = query.get_write().expect("the caller has a write");
+        if self.transaction.status != TransactionStatus::Idle {
+            // A node that accepts no writes says that instead.
+            self.describe_statement(&Statement::Query(query.clone()), &[], true).await?;
+            let message = format!(
+                "{} cannot run inside a transaction block; use autocommit",
+                write.get_command()
+            );
+            return Err(Error::new(ErrorKind::ActiveTransaction, message).into());
+        }
+        let row_count =
+            self.run_query(query.clone(), parameters).await?.read_written_count().await?;
+        self.result_query_id = None;
+        Ok(Outcome::Complete(write.format_tag(row_count)))
     }
 
     /// A catalog query is neither admitted nor recorded, and so has no ID.

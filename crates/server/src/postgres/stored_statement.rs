@@ -32,6 +32,7 @@ pub(super) enum RowSource {
 impl RowSource {
     pub(super) fn new(statement: &Statement) -> Self {
         match statement {
+            Statement::Query(query) if query.get_write().is_some() => Self::None,
             Statement::Query(_) | Statement::Execute { .. } => Self::Query,
             Statement::Reattach(_) => Self::Reattach,
             Statement::Explain { .. } => Self::Explain,

@@ -157,7 +157,7 @@ async fn error_aborts_a_transaction_until_it_ends() {
         ("SELEC", "Error 42601; Ready Error"),
         ("SELECT 1", "Error 25P02; Ready Error"),
         ("ROLLBACK TO s", "ROLLBACK; Ready Transaction"),
-        ("DROP TABLE numbers", "Error 25006; Ready Error"),
+        ("VACUUM numbers", "Error 25006; Ready Error"),
         ("COMMIT", "ROLLBACK; Ready Idle"),
     ] {
         assert_eq!(client.run_query(sql).await, expected, "{sql}");

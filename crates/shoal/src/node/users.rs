@@ -10,8 +10,8 @@ use shoal_server::UserOptions;
 use super::config::{Config, parse_limits};
 use super::document::Entry;
 
-/// A group has the last five, which [`Permissions::parse_fields`] takes in this order.
-const USER_KEYS: [&str; 9] = [
+/// A group has the last six, which [`Permissions::parse_fields`] takes in this order.
+const USER_KEYS: [&str; 10] = [
     "password",
     "password_hash",
     "tokens",
@@ -21,6 +21,7 @@ const USER_KEYS: [&str; 9] = [
     "workload_class",
     "max_queries",
     "limits",
+    "write_tables",
 ];
 
 /// The keys that a user has in common with a group. `None` is an absent key.
@@ -30,10 +31,13 @@ struct Permissions {
     workload_class: Option<WorkloadClass>,
     max_queries: Option<usize>,
     limits: QueryLimits,
+    write_tables: Vec<TablePattern>,
 }
 
 impl Permissions {
-    fn parse_fields([admin, tables, class, max_queries, limits]: &[Entry; 5]) -> Result<Self> {
+    fn parse_fields(
+        [admin, tables, class, max_queries, limits, write_tables]: &[Entry; 6],
+    ) -> Result<Self> {
         if admin.get_bool()? == Some(true) && tables.is_present() {
             bail!(tables.create_error("an admin reads every table"));
         }
@@ -44,6 +48,7 @@ impl Permissions {
             workload_class: class.parse_string(parse_class)?,
             max_queries: max_queries.get_count()?,
             limits: parse_limits(limits)?,
+            write_tables: write_tables.parse_strings(str::parse)?.unwrap_or_default(),
         })
     }
 
@@ -58,6 +63,7 @@ impl Permissions {
             workload_class: self.workload_class.or(group.workload_class),
             max_queries: self.max_queries.or(group.max_queries),
             limits: self.limits.with_defaults(group.limits),
+            write_tables: [self.write_tables, group.write_tables.clone()].concat(),
         }
     }
 }
@@ -71,7 +77,7 @@ pub(super) fn parse_users(users: &Entry, groups: &Entry, config: &mut Config) ->
         let [password, password_hash, tokens, memberships, fields @ ..] =
             user.get_fields(USER_KEYS)?;
         let memberships = memberships.parse_strings(|it| groups.get(it).ok_or("no such group"))?;
-        let Permissions { is_admin, tables, workload_class, max_queries, limits } =
+        let Permissions { is_admin, tables, workload_class, max_queries, limits, write_tables } =
             (memberships.into_iter().flatten())
                 .fold(Permissions::parse_fields(&fields)?, Permissions::inherit_group);
         config.limits.users.insert(derive_user_key(name), limits);
@@ -88,6 +94,7 @@ pub(super) fn parse_users(users: &Entry, groups: &Entry, config: &mut Config) ->
                 Grants::new(name, vec![TablePattern::ALL], highest_class)
             }
         };
+        let grants = grants.with_write_tables(write_tables);
         let options = UserOptions {
             password: password.parse_string(anyhow::Ok)?,
             password_hash: password_hash.parse_string(str::parse)?,

@@ -70,6 +70,8 @@ pub(crate) struct Binder<'a> {
     /// The arguments of the function whose SQL definition is being bound.
     template_arguments: Option<Vec<Bound>>,
     environment: Environment,
+    /// The columns that the next `VALUES` list is written to.
+    values_targets: Option<arrow::datatypes::Fields>,
 }
 
 impl<'a> Binder<'a> {
@@ -88,6 +90,7 @@ impl<'a> Binder<'a> {
             pending_operands: PendingOperands::default(),
             template_arguments: None,
             environment: Environment::default(),
+            values_targets: None,
         }
     }
 
@@ -95,14 +98,41 @@ impl<'a> Binder<'a> {
     pub(crate) fn bind_statement(&mut self, query: &Query) -> Result<BoundQuery> {
         self.typer.statement_dialect = query.get_dialect();
         self.typer.set_dialect(query.get_dialect())?;
-        let mut query = self.bind_result_query(&query.0.tree)?;
+        let (tree, targets) =
+            (&query.parsed.tree, query.target_columns.as_ref().map(|it| it.fields()));
+        if tree.with.is_none()
+            && matches!(*tree.body, datafusion::sql::sqlparser::ast::SetExpr::Values(_))
+        {
+            self.values_targets = targets.cloned();
+        }
+        let has_column_list = query.get_write().is_some_and(|it| !it.columns.is_empty());
+        let mut query = self.bind_result_query(tree)?;
         for (index, column) in
             query.columns.iter_mut().enumerate().filter(|it| it.1.name.is_empty())
         {
             column.name = format!("_col{index}");
         }
-        let values = query.list_values().into_iter().map(|it| self.typer.convert_result_column(it));
-        let values = values.try_collect()?;
+        let values = query.list_values();
+        let values = match targets {
+            // PostgreSQL leaves the last columns NULL, and Trino does not.
+            Some(targets)
+                if values.len() > targets.len()
+                    || values.len() < targets.len()
+                        && (has_column_list || self.typer.dialect == Dialect::Trino) =>
+            {
+                let message =
+                    format!("INSERT has {} values for {} columns", values.len(), targets.len());
+                return Err(wrap_error(ErrorKind::Syntax, message));
+            }
+            Some(targets) => values
+                .into_iter()
+                .zip(targets)
+                .map(|(it, target)| self.typer.bind_assignment(it, target))
+                .try_collect()?,
+            None => {
+                values.into_iter().map(|it| self.typer.convert_result_column(it)).try_collect()?
+            }
+        };
         let BoundQuery { plan, columns } = self.project_query(query, values)?;
         Ok(BoundQuery { plan: project_volatile_calls(plan, "volatile")?, columns })
     }

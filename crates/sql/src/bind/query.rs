@@ -141,6 +141,7 @@ impl Binder<'_> {
     }
 
     fn bind_values(&mut self, values: &ast::Values) -> Result<BoundQuery> {
+        let targets = self.values_targets.take().unwrap_or_default();
         let rows: Vec<Vec<Bound>> = self.run_in_scope(Clause::Constant, |binder| {
             let rows = values.rows.iter();
             rows.map(|row| row.content.iter().map(|it| binder.bind_expr(it)).collect())
@@ -153,7 +154,13 @@ impl Binder<'_> {
         let mut rows = rows.into_iter().map(Vec::into_iter).collect_vec();
         let (mut fields, mut columns) = (Vec::new(), Vec::new());
         for position in 1..=width {
-            let cells = rows.iter_mut().filter_map(Iterator::next).collect_vec();
+            let mut cells = rows.iter_mut().filter_map(Iterator::next).collect_vec();
+            if let Some(target) = targets.get(position - 1) {
+                cells = cells
+                    .into_iter()
+                    .map(|it| self.typer.bind_assignment(it, target))
+                    .try_collect()?;
+            }
             let sql_type = self.typer.find_column_type(&cells.iter().collect_vec(), "VALUES")?;
             let mut is_nullable = false;
             for (row, cell) in values.iter_mut().zip(cells) {

@@ -52,7 +52,9 @@ impl Binder<'_> {
         }
         if let Some((policy, sources)) = sources.policies.get(reference) {
             let BoundQuery { plan, columns } =
-                self.run_isolated(sources, Dialect::Postgres, |it| it.bind_query(&policy.0.tree))?;
+                self.run_isolated(sources, Dialect::Postgres, |it| {
+                    it.bind_query(&policy.parsed.tree)
+                })?;
             // No condition moves below `OFFSET 0`, where its error could reveal a hidden row.
             let barrier = Limit { skip: Some(lit(0_i64).into()), fetch: None, input: plan.into() };
             return Ok(BoundQuery { plan: LogicalPlan::Limit(barrier), columns });

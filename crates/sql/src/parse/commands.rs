@@ -27,7 +27,10 @@ pub(super) fn refuse_writing_keyword(first_token: &Token) -> Result<()> {
 }
 
 pub(super) fn create_read_only_error(command: &str) -> Error {
-    Error::new(ErrorKind::ReadOnly, format!("cannot execute {command}: Shoal is read-only"))
+    Error::new(
+        ErrorKind::ReadOnly,
+        format!("cannot execute {command}: Shoal does not write in this way"),
+    )
 }
 
 pub(super) fn convert_statement(

@@ -28,6 +28,7 @@ mod trino;
 mod trino_commands;
 mod views;
 mod windows;
+mod writes;
 
 use std::mem;
 use std::ops::ControlFlow;
@@ -54,6 +55,7 @@ pub(crate) use self::tokens::{COLLATIONS, get_expanded_row, is_distinct_marker, 
 pub(crate) use self::trino::get_type_text;
 pub(crate) use self::views::{ViewQuery, parse_view_query};
 pub(crate) use self::windows::get_exclusion;
+pub use self::writes::{COMMAND_METADATA_KEY, OnConflict, TableDefinition, Write, WriteAction};
 use crate::dialects::Dialect;
 
 const DIALECT: dialect::ShoalDialect = dialect::ShoalDialect { is_trino: false };
@@ -128,6 +130,9 @@ fn parse_statement(tokens: &[TokenWithSpan], text: &str, dialect: Dialect) -> Re
     if let Some(command) = trino_commands::parse_trino_command(tokens, text, dialect)? {
         return Ok(command);
     }
+    if let Some(write) = writes::parse_write(tokens, text, dialect)? {
+        return Ok(write);
+    }
     commands::refuse_writing_keyword(&tokens[0].token)?;
     if let Some(fetch) = cursors::parse_fetch(tokens) {
         return fetch;
@@ -184,7 +189,7 @@ fn create_query(mut tree: Box<ast::Query>, text: &str, dialect: Dialect) -> Resu
             true => catalog_queries::adapt_fixed_text(&mut tree).map(|()| Vec::new())?,
             false => collect_mentions(&tree)?,
         };
-        Ok(Query(Arc::new(ParsedQuery {
+        let parsed = Arc::new(ParsedQuery {
             text: text.to_owned(),
             dialect,
             tree,
@@ -193,7 +198,8 @@ fn create_query(mut tree: Box<ast::Query>, text: &str, dialect: Dialect) -> Resu
             parameter_count: size.parameter_count,
             has_repeated_parameter: size.has_repeated_parameter,
             stack_bytes,
-        })))
+        });
+        Ok(Query { parsed, write: None, target_columns: None })
     })
 }
 

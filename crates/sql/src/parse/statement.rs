@@ -2,17 +2,18 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::SchemaRef;
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::ast;
 use shoal_core::{Error, ErrorKind, QueryId, Result};
 
-use super::TableMention;
+use super::{TableMention, Write};
 use crate::dialects::Dialect;
 
-/// One parsed statement. No variant can write, or read outside the catalog.
+/// One parsed statement. No variant can read outside the catalog.
 #[derive(Clone, Debug)]
 pub enum Statement {
-    /// `SELECT`, `VALUES` or `WITH`.
+    /// `SELECT`, `VALUES`, `WITH`, or a statement that writes.
     Query(Query),
     /// `EXPLAIN [ANALYZE] [VERBOSE] <query>`.
     Explain {
@@ -124,7 +125,7 @@ pub enum Statement {
     },
     /// `DISCARD ALL`: resets the settings and drops the prepared statements.
     Discard,
-    /// A statement that has no effect on a read-only engine, such as `UNLISTEN *`.
+    /// A statement that has no effect here, such as `UNLISTEN *`.
     NoOp {
         /// The command tag to reply with.
         tag: &'static str,
@@ -219,9 +220,13 @@ impl Reattach {
     }
 }
 
-/// A validated read-only query. Cheap to clone.
+/// A validated query, whose rows a statement may write. Cheap to clone.
 #[derive(Clone, Debug)]
-pub struct Query(pub(crate) Arc<ParsedQuery>);
+pub struct Query {
+    pub(crate) parsed: Arc<ParsedQuery>,
+    pub(crate) write: Option<Arc<Write>>,
+    pub(crate) target_columns: Option<SchemaRef>,
+}
 
 #[derive(Debug)]
 pub(crate) struct ParsedQuery {
@@ -239,29 +244,39 @@ pub(crate) struct ParsedQuery {
 }
 
 impl Query {
+    /// Returns what the statement does with the rows, unless it returns them.
+    pub fn get_write(&self) -> Option<&Write> {
+        self.write.as_deref()
+    }
+
+    /// Returns the query with its columns converted to the types of `columns`, as for storing them.
+    pub fn with_target_columns(&self, target_columns: Option<SchemaRef>) -> Self {
+        Self { target_columns, ..self.clone() }
+    }
+
     /// Returns the statement as the client wrote it.
     pub fn get_text(&self) -> &str {
-        &self.0.text
+        &self.parsed.text
     }
 
     /// Returns the dialect in which the query was parsed, and in which it is bound.
     pub fn get_dialect(&self) -> Dialect {
-        self.0.dialect
+        self.parsed.dialect
     }
 
     /// Returns whether the query names a table. Common table expressions don't count.
     pub fn has_tables(&self) -> bool {
-        !self.0.tables.is_empty()
+        !self.parsed.tables.is_empty()
     }
 
     /// Returns whether the query names a version of a table.
     pub fn has_time_travel(&self) -> bool {
-        self.0.tables.iter().any(|table| table.version.is_some())
+        self.parsed.tables.iter().any(|table| table.version.is_some())
     }
 
     /// Returns whether the query may call the function `name`, which is in lower case.
     pub fn may_call_function(&self, name: &str) -> bool {
-        self.0.text.to_ascii_lowercase().contains(name)
+        self.parsed.text.to_ascii_lowercase().contains(name)
     }
 
     /// Returns whether the query's own text may create a `jsonb` value.
@@ -272,21 +287,23 @@ impl Query {
     /// Returns whether the query is about `pg_catalog` or `information_schema`. Such a query is
     /// not for [`SqlPlanner`](crate::SqlPlanner).
     pub fn is_catalog_query(&self) -> bool {
-        self.0.is_catalog_query
+        self.parsed.is_catalog_query
     }
 
     /// Calls `inspect` with the syntax tree, on a stack that is large enough to recurse over it.
     pub fn inspect_tree<T>(&self, inspect: impl FnOnce(&ast::Query) -> T) -> T {
-        stacker::maybe_grow(self.0.stack_bytes, self.0.stack_bytes, || inspect(&self.0.tree))
+        stacker::maybe_grow(self.parsed.stack_bytes, self.parsed.stack_bytes, || {
+            inspect(&self.parsed.tree)
+        })
     }
 
     /// Returns the highest `n` among the query's `$n`.
     pub fn get_parameter_count(&self) -> usize {
-        self.0.parameter_count
+        self.parsed.parameter_count
     }
 
     /// Returns whether some `$n` occurs twice. Its first use then decides its type in the others.
     pub fn has_repeated_parameter(&self) -> bool {
-        self.0.has_repeated_parameter
+        self.parsed.has_repeated_parameter
     }
 }

@@ -127,7 +127,7 @@ impl TableSources {
         let views = self.views.values();
         let view_bytes = views.map(|view| view.sources.estimate_stack_bytes(&view.body.query));
         let policy_bytes = self.policies.values().map(|it| it.1.estimate_stack_bytes(&it.0));
-        query.0.stack_bytes + view_bytes.chain(policy_bytes).max().unwrap_or(0)
+        query.parsed.stack_bytes + view_bytes.chain(policy_bytes).max().unwrap_or(0)
     }
 }
 

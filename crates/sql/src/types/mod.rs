@@ -8,6 +8,7 @@ mod aggregate_call;
 mod aggregates;
 mod arithmetic;
 mod arrays;
+mod assignments;
 mod bound;
 mod casts;
 mod common_type;

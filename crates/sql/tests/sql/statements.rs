@@ -67,12 +67,12 @@ fn each_query_keeps_its_own_text() {
 }
 
 #[test]
-fn statements_that_write_or_name_a_file_are_refused() {
+fn other_statements_that_write_or_name_a_file_are_refused() {
     for sql in [
         "COPY (SELECT 1) TO 'out.csv'",
         "CREATE EXTERNAL TABLE t STORED AS CSV LOCATION 'in.csv'",
-        "insert into t values (1)",
-        "SELECT 1; DROP TABLE t",
+        "alter table t add c int",
+        "SELECT 1; DROP INDEX t",
         "SELECT 1 INTO t",
         "SELECT * FROM t FOR UPDATE",
         "WITH d AS (DELETE FROM t RETURNING *) SELECT * FROM d",

@@ -7,18 +7,19 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::{HeaderMap, HeaderName, HeaderValue};
-use reqwest::{Client, StatusCode, Url};
+use reqwest::{Client, Method, RequestBuilder, StatusCode, Url};
 use serde::Deserialize;
 use serde_json::Value;
-use shoal_core::{ErrorKind, Result};
+use shoal_core::{Error, ErrorKind, Result};
 use tokio::sync::OnceCell;
 
 use super::oauth::TokenSource;
-use crate::CatalogOptions;
 use crate::metastore::http::{Response, create_client, send_limited_request};
+use crate::metastore::retries::send_once;
 use crate::metastore::signing::RequestSigner;
 use crate::metastore::{RetryPolicy, create_service_error};
 use crate::options::{create_option_error, create_url_error};
+use crate::{CatalogOptions, CommitError};
 
 const RESERVED_CHARACTERS: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
@@ -148,12 +149,46 @@ impl RestClient {
         header: Option<(&str, &str)>,
         max_bytes: usize,
     ) -> Result<Option<Response>> {
+        self.get_url(policy, &self.format_url(path).await?, query, header, max_bytes).await
+    }
+
+    /// Sends a request that changes the catalog, without retries.
+    pub(super) async fn send_change(
+        &self,
+        method: Method,
+        path: &[&str],
+        body: Option<&Value>,
+    ) -> std::result::Result<Response, CommitError> {
+        let url = self.format_url(path).await?;
+        // Without a token nothing is sent, so that failure is no uncertain outcome.
+        self.tokens.get_token(None).await?;
+        let create_request = || {
+            let request = self.client.request(method.clone(), &url);
+            body.into_iter().fold(request, RequestBuilder::json)
+        };
+        let reply =
+            send_once(self.send_authenticated(create_request, self.max_response_bytes)).await;
+        let (response, token) = reply.map_err(CommitError::Uncertain)?;
+        let status = response.status.as_u16();
+        if response.status.is_success() {
+            return Ok(response);
+        }
+        let error = create_status_error(&response, token.as_deref(), &self.header_values);
+        Err(match status {
+            409 => Error { kind: ErrorKind::WriteConflict, ..error }.into(),
+            // The specification calls the state of a commit unknown after 500, 502 and 504.
+            408 | 500 | 502.. => CommitError::Uncertain(error),
+            _ => error.into(),
+        })
+    }
+
+    async fn format_url(&self, path: &[&str]) -> Result<String> {
         let mut url = self.load_config().await?.derive_root_url(&self.api_url);
         for segment in path {
             url.push('/');
             url.extend(utf8_percent_encode(segment, RESERVED_CHARACTERS));
         }
-        self.get_url(policy, &url, query, header, max_bytes).await
+        Ok(url)
     }
 
     async fn get_url(
@@ -164,30 +199,39 @@ impl RestClient {
         header: Option<(&str, &str)>,
         max_bytes: usize,
     ) -> Result<Option<Response>> {
-        let send_authenticated = async |rejected_token: Option<String>| {
-            let mut token = self.tokens.get_token(rejected_token).await?;
-            let mut request = self.client.get(url).query(query);
-            if let Some((name, value)) = header {
-                request = request.header(name, value);
-            }
-            if let Some(token) = &token {
-                request = request.bearer_auth(token);
-            }
-            if let Some(signer) = &self.signer {
-                (request, token) = signer.sign_request(request).await?;
-            }
-            Result::<_>::Ok((send_limited_request(request, max_bytes).await?, token))
+        let create_request = || {
+            let request = self.client.get(url).query(query);
+            header.into_iter().fold(request, |request, (name, value)| request.header(name, value))
         };
         let retry_delay = Mutex::new(Duration::ZERO);
         let send = || async {
-            let (mut response, mut token) = send_authenticated(None).await?;
-            if matches!(response.status.as_u16(), 401 | TOKEN_EXPIRED_STATUS) {
-                (response, token) = send_authenticated(token).await?;
-            }
+            let (response, token) = self.send_authenticated(create_request, max_bytes).await?;
             *retry_delay.lock() = response.retry_delay;
             check_status(response, token.as_deref(), &self.header_values)
         };
         policy.send_with_delay(send, || std::mem::take(&mut *retry_delay.lock())).await
+    }
+
+    /// Repeats a request whose token is rejected, once. Also returns the secret that it sent.
+    async fn send_authenticated(
+        &self,
+        create_request: impl Fn() -> RequestBuilder,
+        max_bytes: usize,
+    ) -> Result<(Response, Option<String>)> {
+        let mut rejected_token = None;
+        for is_last in [false, true] {
+            let mut token = self.tokens.get_token(rejected_token).await?;
+            let mut request = token.iter().fold(create_request(), RequestBuilder::bearer_auth);
+            if let Some(signer) = &self.signer {
+                (request, token) = signer.sign_request(request).await?;
+            }
+            let response = send_limited_request(request, max_bytes).await?;
+            if is_last || !matches!(response.status.as_u16(), 401 | TOKEN_EXPIRED_STATUS) {
+                return Ok((response, token));
+            }
+            rejected_token = token;
+        }
+        unreachable!("the last iteration returns")
     }
 }
 
@@ -224,14 +268,19 @@ fn check_status(
     match response.status {
         StatusCode::OK | StatusCode::NOT_MODIFIED => Ok(Some(response)),
         StatusCode::NOT_FOUND => Ok(None),
-        _ => {
-            let body: Value = response.parse_body().unwrap_or_default();
-            let message = body["error"]["message"].as_str().unwrap_or_default();
-            let message =
-                token.map_or(message.to_owned(), |token| message.replace(token, "<token>"));
-            Err(response.create_error(&redact_header_values(message, header_values)))
-        }
+        _ => Err(create_status_error(&response, token, header_values)),
     }
+}
+
+fn create_status_error(
+    response: &Response,
+    token: Option<&str>,
+    header_values: &[String],
+) -> Error {
+    let body: Value = response.parse_body().unwrap_or_default();
+    let message = body["error"]["message"].as_str().unwrap_or_default();
+    let message = token.map_or(message.to_owned(), |token| message.replace(token, "<token>"));
+    response.create_error(&redact_header_values(message, header_values))
 }
 
 /// Also removes the last word of a value by itself, which is the secret of `Basic <secret>`.

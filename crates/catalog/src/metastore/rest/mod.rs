@@ -1,6 +1,7 @@
 //! The Iceberg REST catalog protocol.
 
 mod client;
+mod commits;
 mod credentials;
 mod oauth;
 mod restrictions;
@@ -25,7 +26,7 @@ use self::restrictions::{PLANNING_MODE_KEY, Restrictions};
 use super::http::{Response, collect_pages};
 use super::{Lookup, Metastore, PreviousLookup, RetryPolicy, create_service_error};
 use crate::options::create_option_error;
-use crate::{CatalogOptions, ObjectKind, run_decoder};
+use crate::{CatalogOptions, Committer, ObjectKind, run_decoder};
 
 /// Separates the levels of a namespace in a request.
 const LEVEL_SEPARATOR: &str = "\u{1f}";
@@ -265,6 +266,10 @@ impl RestCatalog {
 impl Metastore for RestCatalog {
     async fn check_access(&self) -> Result<()> {
         self.client.load_config().await.map(drop)
+    }
+
+    fn create_committer(self: Arc<Self>, _: Storage) -> Arc<dyn Committer> {
+        self
     }
 
     async fn look_up_object(

@@ -1,16 +1,20 @@
 //! The tables that Iceberg's `JdbcCatalog` and pyiceberg's `SqlCatalog` keep in a database.
 
+mod commits;
 mod postgres;
 mod sqlite;
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use shoal_core::Result;
+use shoal_storage::Storage;
 
 use self::postgres::PostgresDatabase;
 use self::sqlite::SqliteDatabase;
 use super::{Lookup, Metastore, PreviousLookup, RetryPolicy};
+use crate::commit::{Committer, PointerCommitter};
 use crate::options::create_option_error;
 use crate::{CatalogOptions, ObjectKind};
 
@@ -21,12 +25,19 @@ type Row = HashMap<String, String>;
 trait Database: Send + Sync {
     /// The placeholders in `sql` are `$1`, `$2` and so on, in that order.
     async fn query_rows(&self, sql: &'static str, parameters: &[&str]) -> Result<Vec<Row>>;
+
+    /// Like [`Self::query_rows`], for a statement that writes.
+    async fn change_rows(&self, sql: &'static str, parameters: &[&str]) -> Result<Vec<Row>> {
+        self.query_rows(sql, parameters).await
+    }
 }
 
 pub(crate) struct SqlCatalog {
     database: Box<dyn Database>,
     /// One database may hold several catalogs. `None` merges them.
     name: Option<String>,
+    /// The directory for the tables of a namespace that has no location.
+    warehouse: Option<String>,
     /// It sends no hedge, which would occupy another of the few connections.
     policy: RetryPolicy,
 }
@@ -34,21 +45,23 @@ pub(crate) struct SqlCatalog {
 impl SqlCatalog {
     /// `address` follows `sqlite://`.
     pub(crate) fn open_sqlite(address: &str, options: &CatalogOptions) -> Result<Self> {
-        let [name] = options.get_options("SQLite", ["name"])?;
+        let [name, warehouse] = options.get_options("SQLite", ["name", "warehouse"])?;
         Ok(Self {
             database: Box::new(SqliteDatabase::new(address)?),
             name,
+            warehouse,
             policy: RetryPolicy::without_hedging(),
         })
     }
 
     /// `address` follows `postgres://`.
     pub(crate) fn open_postgres(address: &str, options: &CatalogOptions) -> Result<Self> {
-        let [name, password, ca_file] =
-            options.get_options("PostgreSQL", ["name", "password", "ca_file"])?;
+        let [name, password, ca_file, warehouse] =
+            options.get_options("PostgreSQL", ["name", "password", "ca_file", "warehouse"])?;
         Ok(Self {
             database: Box::new(PostgresDatabase::new(address, password, ca_file)?),
             name,
+            warehouse,
             policy: RetryPolicy::without_hedging(),
         })
     }
@@ -66,6 +79,10 @@ impl SqlCatalog {
 impl Metastore for SqlCatalog {
     async fn check_access(&self) -> Result<()> {
         self.select_rows("SELECT * FROM iceberg_tables LIMIT 1", &[]).await.map(drop)
+    }
+
+    fn create_committer(self: Arc<Self>, storage: Storage) -> Arc<dyn Committer> {
+        Arc::new(PointerCommitter { store: self, storage })
     }
 
     async fn look_up_object(

@@ -41,10 +41,21 @@ impl Database for SqliteDatabase {
         let parameters = Vec::from_iter(parameters.iter().copied().map(String::from));
         run_decoder(&Handle::current(), move || read_committed_rows(&path, sql, &parameters)).await
     }
+
+    async fn change_rows(&self, sql: &'static str, parameters: &[&str]) -> Result<Vec<Row>> {
+        let path = self.path.clone();
+        let parameters = Vec::from_iter(parameters.iter().copied().map(String::from));
+        let change = move || {
+            let _guard = CONNECTION_LOCK.read();
+            read_rows(&path, OpenFlags::SQLITE_OPEN_READ_WRITE, sql, &parameters)
+                .map_err(convert_error)
+        };
+        run_decoder(&Handle::current(), change).await
+    }
 }
 
 /// A writer that crashes in a transaction leaves a hot journal, which a read-only connection cannot
-/// roll back. A catalog is never written, so a copy is rolled back and read instead.
+/// roll back. A query must not write the catalog, so a copy is rolled back and read instead.
 fn read_committed_rows(path: &Path, sql: &str, parameters: &[String]) -> Result<Vec<Row>> {
     let guard = CONNECTION_LOCK.read();
     match read_rows(path, OpenFlags::SQLITE_OPEN_READ_ONLY, sql, parameters) {

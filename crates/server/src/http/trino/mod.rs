@@ -96,6 +96,7 @@ async fn open_statement(
         Decision::Defer { task, sql, script } => (task, sql, script),
     };
     if let Some(Statement::Query(query)) = script.get_only_statement()
+        && query.get_write().is_none()
         && session.get_workload_class() == WorkloadClass::Dashboard
     {
         match service.submit(QueryRequest::new(session, query.clone(), Vec::new())).await {

@@ -1,5 +1,8 @@
 //! The protocol's `QueryResults` document.
 
+use std::sync::Arc;
+
+use arrow::array::{Int64Array, RecordBatch};
 use axum::http::{HeaderMap, HeaderValue, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
@@ -8,6 +11,7 @@ use futures::stream::BoxStream;
 use serde::Serialize;
 use serde_json::Value;
 use shoal_core::{Error, Result};
+use shoal_sql::COMMAND_METADATA_KEY;
 use shoal_sql::TimeZone;
 
 use super::columns::format_columns;
@@ -37,6 +41,8 @@ pub(super) enum Reply {
 /// whose response is truncated.
 pub(super) struct EncodedRows {
     columns: Value,
+    /// The command and the row count of a write.
+    update: Option<(String, i64)>,
     /// Each row has a comma before it.
     chunks: Vec<RowChunk>,
     /// Holds the page's share of the node's memory.
@@ -44,11 +50,27 @@ pub(super) struct EncodedRows {
 }
 
 impl EncodedRows {
-    pub(super) async fn encode(rows: QueryResult, has_parametric_datetime: bool) -> Result<Self> {
+    pub(super) async fn encode(
+        mut rows: QueryResult,
+        has_parametric_datetime: bool,
+    ) -> Result<Self> {
+        let mut update = None;
+        let command =
+            rows.schema.fields().first().and_then(|it| it.metadata().get(COMMAND_METADATA_KEY));
+        if let Some(command) = command.cloned() {
+            let row_count = rows.read_written_count().await?;
+            update = Some((command, row_count));
+            rows = RecordBatch::try_from_iter([(
+                "rows",
+                Arc::new(Int64Array::from(vec![row_count])) as _,
+            )])
+            .expect("there is one column")
+            .into();
+        }
         let columns = format_columns(&rows.schema, has_parametric_datetime);
         let formats = vec![Format::Trino { has_parametric_datetime }; rows.schema.fields().len()];
         let mut source = encode_rows(rows, formats, TimeZone::UTC, write_json_row);
-        Ok(Self { columns, chunks: (&mut source).try_collect().await?, source })
+        Ok(Self { columns, update, chunks: (&mut source).try_collect().await?, source })
     }
 }
 
@@ -80,6 +102,8 @@ struct Document<'a> {
     warnings: [(); 0],
     #[serde(skip_serializing_if = "Option::is_none")]
     update_type: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    update_count: Option<i64>,
 }
 
 /// Clients require the counters, which the query's profile has instead.
@@ -164,10 +188,15 @@ impl<'a> Responder<'a> {
             error: None,
             warnings: [],
             update_type: None,
+            update_count: None,
         };
         match &reply {
             Reply::Pending => {}
-            Reply::Rows { rows, .. } => document.columns = Some(&rows.columns),
+            Reply::Rows { rows, .. } => {
+                document.columns = Some(&rows.columns);
+                (document.update_type, document.update_count) =
+                    rows.update.as_ref().map(|(name, count)| (name.as_str(), *count)).unzip();
+            }
             Reply::Updated(update) => {
                 (document.columns, document.update_type) = (Some(&no_columns), Some(update.name));
             }

@@ -20,7 +20,7 @@ impl<'a> Binder<'a> {
         check_view_limits(self.view_count, 0).map_err(wrap_parse_error)?;
         let dialect = view.body.dialect;
         let result = self.run_isolated(&view.sources, dialect, |binder| {
-            let query = binder.bind_query(&view.body.query.0.tree)?;
+            let query = binder.bind_query(&view.body.query.parsed.tree)?;
             binder.project_declared_columns(view, query)
         });
         result.map_err(|error| {

@@ -1,6 +1,9 @@
 //! The AWS Glue Data Catalog.
 
+mod commits;
+
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use reqwest::header::CONTENT_TYPE;
@@ -8,10 +11,12 @@ use reqwest::{Client, Url};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_storage::Storage;
 
 use super::http::{Response, collect_pages, create_client, send_request};
 use super::signing::RequestSigner;
 use super::{Lookup, Metastore, PreviousLookup, RetryPolicy};
+use crate::commit::{Committer, PointerCommitter};
 use crate::options::{create_option_error, create_url_error};
 use crate::{CatalogOptions, ObjectKind, create_unsupported_error};
 
@@ -24,6 +29,8 @@ pub(crate) struct GlueCatalog {
     signer: RequestSigner,
     /// `None` selects the catalog of the caller's account.
     catalog_id: Option<String>,
+    /// The directory for the tables of a database that has no location.
+    warehouse: Option<String>,
     lookup_policy: RetryPolicy,
     listing_policy: RetryPolicy,
 }
@@ -32,6 +39,7 @@ pub(crate) struct GlueCatalog {
 #[derive(Default, Deserialize)]
 #[serde(default, rename_all = "PascalCase")]
 struct Reply {
+    #[serde(alias = "Database")]
     table: Option<Entity>,
     #[serde(alias = "DatabaseList")]
     table_list: Vec<Entity>,
@@ -44,6 +52,8 @@ struct Reply {
 struct Entity {
     name: String,
     parameters: Option<HashMap<String, Value>>,
+    #[serde(flatten)]
+    other_fields: serde_json::Map<String, Value>,
 }
 
 impl Entity {
@@ -68,7 +78,8 @@ struct Failure {
 impl GlueCatalog {
     /// `address` follows `glue://`, and is empty or a catalog ID.
     pub(crate) fn open(address: &str, options: &CatalogOptions) -> Result<Self> {
-        let [region, endpoint] = options.get_options("Glue", ["region", "endpoint"])?;
+        let [region, endpoint, warehouse] =
+            options.get_options("Glue", ["region", "endpoint", "warehouse"])?;
         let signer = RequestSigner::new("glue".to_owned(), region)?;
         let endpoint = endpoint
             .or_else(|| ENDPOINT_VARIABLES.into_iter().find_map(|name| std::env::var(name).ok()))
@@ -82,17 +93,23 @@ impl GlueCatalog {
             client: create_client(Default::default())?,
             endpoint: endpoint.parse().map_err(|error| create_option_error("endpoint", error))?,
             signer,
+            warehouse,
             catalog_id: (!catalog_id.is_empty()).then(|| catalog_id.to_owned()),
             listing_policy: lookup_policy.derive_without_hedging(),
             lookup_policy,
         })
     }
 
-    /// An entity that does not exist gives an empty reply.
-    async fn call_action(&self, action: &str, mut arguments: Value) -> Result<Reply> {
+    fn add_catalog_id(&self, mut arguments: Value) -> Value {
         if let Some(catalog_id) = &self.catalog_id {
             arguments["CatalogId"] = json!(catalog_id);
         }
+        arguments
+    }
+
+    /// An entity that does not exist gives an empty reply.
+    async fn call_action(&self, action: &str, arguments: Value) -> Result<Reply> {
+        let arguments = self.add_catalog_id(arguments);
         let policy = if action == "GetTable" { &self.lookup_policy } else { &self.listing_policy };
         policy
             .send_with_retries(|| async {
@@ -149,6 +166,10 @@ impl GlueCatalog {
 impl Metastore for GlueCatalog {
     async fn check_access(&self) -> Result<()> {
         self.call_action("GetDatabases", json!({"MaxResults": 1})).await.map(drop)
+    }
+
+    fn create_committer(self: Arc<Self>, storage: Storage) -> Arc<dyn Committer> {
+        Arc::new(PointerCommitter { store: self, storage })
     }
 
     async fn look_up_object(

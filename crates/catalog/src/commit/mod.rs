@@ -1,0 +1,127 @@
+//! Changes a catalog. Each change is one atomic request, which is sent once: only the caller can know
+//! whether repeating it is safe.
+
+mod documents;
+mod hadoop;
+mod pointers;
+
+use async_trait::async_trait;
+use serde_json::Value;
+use shoal_core::{Error, ErrorKind, Result};
+
+pub(crate) use self::documents::parse_stored_document;
+pub use self::documents::{find_equal_item, find_item};
+pub(crate) use self::hadoop::HadoopCommitter;
+pub(crate) use self::pointers::{Pointer, PointerCommitter, PointerStore};
+use crate::ObjectKind;
+
+/// The current version of an Iceberg table or view, read without any cache.
+#[derive(Clone, Debug)]
+pub struct StoredObject {
+    /// Whether it is a table or a view.
+    pub kind: ObjectKind,
+    /// Its metadata file.
+    pub metadata: Value,
+    pub(crate) url: String,
+    /// What the catalog needs in order to replace exactly this version.
+    pub(crate) token: Value,
+}
+
+impl StoredObject {
+    /// Returns what tells it from another object of the same name.
+    pub fn get_uuid(&self) -> &str {
+        let key = if self.kind == ObjectKind::View { "view-uuid" } else { "table-uuid" };
+        self.metadata[key].as_str().unwrap_or_default()
+    }
+}
+
+/// A change of one name. Each of `updates` is in the form of the REST catalog's protocol.
+#[derive(Debug)]
+#[expect(missing_docs, reason = "the fields are the same in each variant")]
+pub enum CatalogChange<'a> {
+    /// Creates the table that [`Committer::stage_table`] returned.
+    CreateTable { staged: &'a Value, updates: Vec<Value> },
+    /// Applies only if the main branch, the schema and the partitioning are those of `base`.
+    UpdateTable { base: &'a StoredObject, updates: Vec<Value> },
+    /// Creates a view, or adds a version to `base`.
+    PutView { base: Option<&'a StoredObject>, schema: &'a Value, version: &'a Value },
+    /// Removes the name, and deletes no file.
+    Drop { base: &'a StoredObject },
+    /// Gives the object a name that is free.
+    Rename { base: &'a StoredObject, namespace: &'a str, name: &'a str },
+    /// The object's name is ignored.
+    CreateNamespace,
+    /// Applies only to an empty namespace. The object's name is ignored.
+    DropNamespace,
+}
+
+/// Why a change is not known to have applied.
+#[derive(Debug)]
+pub enum CommitError {
+    /// It has not applied and never will. [`ErrorKind::WriteConflict`] means that its base is outdated.
+    Rejected(Error),
+    /// It may have applied, or may still.
+    Uncertain(Error),
+}
+
+/// An error before the request is sent rejects the change.
+impl From<Error> for CommitError {
+    fn from(error: Error) -> Self {
+        Self::Rejected(error)
+    }
+}
+
+impl CommitError {
+    /// For the error of the request itself.
+    pub(crate) fn from_reply(error: Error) -> Self {
+        if error.kind.is_transient() { Self::Uncertain(error) } else { Self::Rejected(error) }
+    }
+
+    pub(crate) fn create_conflict() -> Self {
+        Self::Rejected(Error::new(ErrorKind::WriteConflict, "another commit came first"))
+    }
+}
+
+/// The outcome of [`Committer::apply_change`].
+pub type CommitResult = std::result::Result<(), CommitError>;
+
+/// The writing side of a catalog. Names satisfy [`crate::is_valid_name`].
+#[async_trait]
+pub trait Committer: Send + Sync {
+    /// Returns a version that was current at some moment during this call.
+    async fn load_object(&self, namespace: &str, name: &str) -> Result<Option<StoredObject>>;
+
+    /// Returns whether tables can be created in `namespace`.
+    async fn has_namespace(&self, namespace: &str) -> Result<bool>;
+
+    /// Completes `draft`, the metadata of a new table, with a location. The catalog may also replace
+    /// its IDs. Nothing becomes visible.
+    async fn stage_table(&self, namespace: &str, name: &str, draft: Value) -> Result<Value>;
+
+    /// Returns whether each file in a new table's directory would be read as a table of its own.
+    fn reads_directories(&self) -> bool {
+        false
+    }
+
+    /// Tells other readers of a commit that is known to have applied.
+    async fn announce_commit(&self, _namespace: &str, _name: &str) -> Result<()> {
+        Ok(())
+    }
+
+    /// Sends `change`, at most once.
+    async fn apply_change(
+        &self,
+        namespace: &str,
+        name: &str,
+        change: CatalogChange<'_>,
+    ) -> CommitResult;
+}
+
+pub(crate) fn refuse_change(catalog: &str, change: &str) -> CommitError {
+    let message = format!("{catalog} cannot {change} atomically; use a REST or SQL catalog");
+    Error::new(ErrorKind::Unsupported, message).into()
+}
+
+pub(crate) fn report_missing_namespace(namespace: &str) -> Error {
+    Error::new(ErrorKind::UndefinedSchema, format!("schema \"{namespace}\" does not exist"))
+}

@@ -1,0 +1,132 @@
+//! Commits to a catalog that stores the location of each metadata file and can compare and swap it.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use serde_json::Value;
+use shoal_core::{Error, ErrorKind, Result};
+use shoal_storage::Storage;
+use uuid::Uuid;
+
+use super::documents::{add_view_version, apply_updates};
+use super::{
+    CatalogChange, CommitError, CommitResult, Committer, StoredObject, parse_stored_document,
+    report_missing_namespace,
+};
+use crate::ObjectKind;
+
+/// A catalog's entry for one name.
+pub(crate) struct Pointer {
+    pub kind: ObjectKind,
+    pub url: String,
+    /// See [`StoredObject::token`].
+    pub token: Value,
+}
+
+#[async_trait]
+pub(crate) trait PointerStore: Send + Sync {
+    async fn find_pointer(&self, namespace: &str, name: &str) -> Result<Option<Pointer>>;
+
+    /// Returns `None` if there is no such namespace, and else the directory of its tables if it has one.
+    async fn find_namespace(&self, namespace: &str) -> Result<Option<Option<String>>>;
+
+    /// Replaces `base`, or creates the name if that is `None`.
+    async fn swap_pointer(
+        &self,
+        namespace: &str,
+        name: &str,
+        base: Option<&StoredObject>,
+        next: &StoredObject,
+    ) -> CommitResult;
+
+    /// Applies a `change` that needs no metadata file.
+    async fn change_name(
+        &self,
+        namespace: &str,
+        name: &str,
+        change: CatalogChange<'_>,
+    ) -> CommitResult;
+}
+
+pub(crate) struct PointerCommitter {
+    pub store: Arc<dyn PointerStore>,
+    pub storage: Storage,
+}
+
+impl PointerCommitter {
+    /// The directory is new, because a dropped or renamed table keeps its own.
+    async fn choose_location(&self, namespace: &str, name: &str) -> Result<String> {
+        let directory = self.store.find_namespace(namespace).await?;
+        let directory =
+            directory.ok_or_else(|| report_missing_namespace(namespace))?.ok_or_else(|| {
+                let message = format!(
+                    "schema \"{namespace}\" has no location; set catalog.warehouse in --config"
+                );
+                Error::new(ErrorKind::InvalidParameter, message)
+            })?;
+        let name = name.replace(|it: char| !it.is_ascii_alphanumeric(), "_");
+        Ok(format!("{}/{name:.100}-{}", directory.trim_end_matches('/'), Uuid::new_v4().simple()))
+    }
+}
+
+#[async_trait]
+impl Committer for PointerCommitter {
+    async fn load_object(&self, namespace: &str, name: &str) -> Result<Option<StoredObject>> {
+        let Some(Pointer { kind, url, token }) = self.store.find_pointer(namespace, name).await?
+        else {
+            return Ok(None);
+        };
+        let metadata = parse_stored_document(&self.storage, &url, &self.storage.read(&url).await?)?;
+        Ok(Some(StoredObject { kind, metadata, url, token }))
+    }
+
+    async fn has_namespace(&self, namespace: &str) -> Result<bool> {
+        Ok(self.store.find_namespace(namespace).await?.is_some())
+    }
+
+    async fn stage_table(&self, namespace: &str, name: &str, mut draft: Value) -> Result<Value> {
+        draft["location"] = self.choose_location(namespace, name).await?.into();
+        Ok(draft)
+    }
+
+    async fn apply_change(
+        &self,
+        namespace: &str,
+        name: &str,
+        change: CatalogChange<'_>,
+    ) -> CommitResult {
+        let (kind, base, metadata) = match change {
+            CatalogChange::CreateTable { staged, updates } => {
+                (ObjectKind::Table, None, apply_updates(staged, None, &updates)?)
+            }
+            CatalogChange::UpdateTable { base, updates } => (
+                ObjectKind::Table,
+                Some(base),
+                apply_updates(&base.metadata, Some(&base.url), &updates)?,
+            ),
+            CatalogChange::PutView { base, schema, version } => {
+                let location = match base {
+                    Some(_) => String::new(),
+                    None => self.choose_location(namespace, name).await?,
+                };
+                (ObjectKind::View, base, add_view_version(base, &location, schema, version))
+            }
+            change => return self.store.change_name(namespace, name, change).await,
+        };
+        let parse_version =
+            |it: &StoredObject| it.url.rsplit('/').next()?.split_once('-')?.0.parse::<u32>().ok();
+        let version = base.and_then(parse_version).map_or(0, |it| it.saturating_add(1));
+        let url = format!(
+            "{}/{version:05}-{}.metadata.json",
+            crate::get_metadata_directory(&metadata),
+            Uuid::new_v4()
+        );
+        self.storage.write_object(&url, metadata.to_string().into()).await?;
+        let next = StoredObject { kind, metadata, url, token: Value::Null };
+        let outcome = self.store.swap_pointer(namespace, name, base, &next).await;
+        if let Err(CommitError::Rejected(_)) = outcome {
+            _ = self.storage.delete_object(&next.url).await;
+        }
+        outcome
+    }
+}

@@ -1,0 +1,86 @@
+//! The steps by which a write commits to its catalog. They are numbered and created conditionally, so
+//! all nodes see one sequence.
+
+use std::sync::{Arc, Weak};
+
+use async_trait::async_trait;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shoal_core::{Error, ErrorKind, QueryId, Result};
+
+use crate::codec::{decode_record, encode_record};
+use crate::{Ledger, ListEntry, Manifest, Outcome, QueryHeader, keys};
+
+/// Marks a query as a write.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteMarker {
+    /// Differs between two plans of one query.
+    pub plan_id: u64,
+    /// The directory that has only this plan's files.
+    pub directory_url: Option<String>,
+}
+
+/// What the ledger needs of the engine for writes.
+#[async_trait]
+pub trait WriteResolver: Send + Sync {
+    /// Returns `failure` once the write can no longer commit, and otherwise the outcome of its commit.
+    async fn resolve_failure(&self, header: &QueryHeader, failure: Outcome) -> Result<Outcome>;
+
+    /// Deletes the files that the write's attempts have left, and that its table does not have.
+    async fn delete_unused_files(&self, query_id: QueryId) -> Result<()>;
+}
+
+impl Ledger {
+    /// Without a resolver, no write can fail or be cancelled.
+    pub fn set_write_resolver(&self, resolver: Weak<dyn WriteResolver>) {
+        _ = self.write_resolver.set(resolver);
+    }
+
+    /// Returns step `index` of a write.
+    pub async fn read_write_step<T: DeserializeOwned>(
+        &self,
+        query_id: QueryId,
+        index: usize,
+    ) -> Result<Option<T>> {
+        let key = keys::format_write_step(query_id, index);
+        self.store.get(&key, 0).await?.map(|it| Ok(decode_record(&key, &it)?.0)).transpose()
+    }
+
+    /// Stores `step` as JSON, unless `index` has one. Returns that one if it is different.
+    pub async fn create_write_step<T: Serialize + DeserializeOwned>(
+        &self,
+        query_id: QueryId,
+        index: usize,
+        step: &T,
+    ) -> Result<Option<T>> {
+        let key = keys::format_write_step(query_id, index);
+        let other = self.store.create(&key, encode_record(step, &[])).await?;
+        other.map(|it| Ok(decode_record(&key, &it)?.0)).transpose()
+    }
+
+    /// A write that has begun to commit has the outcome of that commit, whatever else ends its query.
+    pub(crate) async fn resolve_write(&self, mut manifest: Manifest) -> Result<Manifest> {
+        if manifest.header.write.is_some() && !matches!(manifest.outcome, Outcome::Succeeded(_)) {
+            let resolver = self.get_write_resolver().ok_or_else(|| {
+                Error::new(ErrorKind::Unavailable, "this node cannot end a write yet")
+            })?;
+            manifest.outcome = resolver.resolve_failure(&manifest.header, manifest.outcome).await?;
+        }
+        Ok(manifest)
+    }
+
+    /// An attempt at a paused node may have written files since its write ended.
+    pub(crate) async fn delete_files_of_writes(&self, expired: &[ListEntry]) {
+        let first_steps =
+            expired.iter().filter(|entry| entry.key.ends_with(keys::FIRST_WRITE_STEP_SUFFIX));
+        for query_id in first_steps.filter_map(|entry| keys::parse_file_query_id(&entry.key)) {
+            if let Some(resolver) = self.get_write_resolver() {
+                _ = resolver.delete_unused_files(query_id).await;
+            }
+        }
+    }
+
+    fn get_write_resolver(&self) -> Option<Arc<dyn WriteResolver>> {
+        self.write_resolver.get()?.upgrade()
+    }
+}

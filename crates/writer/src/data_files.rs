@@ -1,0 +1,217 @@
+//! Writes one attempt's rows to Parquet files. Each file is built in memory and then uploaded whole, so a
+//! file ends early when its query's memory is short.
+
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, UInt32Array, new_null_array};
+use arrow::compute::take_record_batch;
+use arrow::datatypes::{Schema, SchemaRef};
+use datafusion::execution::memory_pool::MemoryReservation;
+use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_writer::ArrowWriterOptions;
+use parquet::basic::{Compression, ZstdLevel};
+use parquet::file::properties::WriterProperties;
+use rustc_hash::FxHashMap;
+use shoal_core::{Error, ErrorKind, Result};
+use shoal_scan::Constant;
+use shoal_storage::Storage;
+use uuid::Uuid;
+
+use crate::partitions::{Partitioner, get_constant};
+use crate::plan::{DataFile, FileLayout};
+use crate::report_encoding_error;
+use crate::schemas::{conform_array, parse_fields};
+use crate::statistics::collect_metrics;
+
+const TARGET_FILE_BYTES: usize = 128 << 20;
+const ROW_GROUP_ROW_COUNT: usize = 1 << 19;
+const ROW_GROUP_BYTES: usize = 32 << 20;
+/// What an open file takes for each column beyond its reported memory, mostly for a compressor.
+const COLUMN_OVERHEAD_BYTES: usize = 64 << 10;
+
+/// Gives the rows of a query the schema of a table.
+pub(crate) struct RowShaper {
+    pub schema: SchemaRef,
+    pub partitioner: Partitioner,
+    column_indices: Vec<usize>,
+}
+
+impl RowShaper {
+    pub(crate) fn new(layout: &FileLayout) -> Result<Self> {
+        let fields = parse_fields(&layout.schema)?;
+        let partitioner = Partitioner::new(&layout.spec, &fields)?;
+        Ok(Self {
+            schema: Arc::new(Schema::new(fields)),
+            partitioner,
+            column_indices: layout.column_indices.clone(),
+        })
+    }
+
+    pub(crate) fn shape_batch(&self, batch: &RecordBatch) -> Result<RecordBatch> {
+        let columns = self.schema.fields().iter().enumerate().map(|(index, field)| {
+            let column = match self.column_indices.iter().position(|&it| it == index) {
+                Some(source) => conform_array(batch.column(source), field)?,
+                None => new_null_array(field.data_type(), batch.num_rows()),
+            };
+            if !field.is_nullable() && column.logical_null_count() > 0 {
+                let message =
+                    format!("column {:?} is NOT NULL, but a row has no value for it", field.name());
+                return Err(Error::new(ErrorKind::NotNullViolation, message));
+            }
+            Ok(column)
+        });
+        RecordBatch::try_new(self.schema.clone(), columns.collect::<Result<_>>()?)
+            .map_err(report_encoding_error)
+    }
+}
+
+struct OpenFile {
+    writer: ArrowWriter<Vec<u8>>,
+    partition: Vec<Constant>,
+    memory_bytes: usize,
+}
+
+pub(crate) struct DataFileWriter {
+    shaper: RowShaper,
+    directory_url: String,
+    storage: Storage,
+    reservation: MemoryReservation,
+    open_files: FxHashMap<Box<[u8]>, OpenFile>,
+    open_bytes: usize,
+    closed_files: Vec<DataFile>,
+}
+
+impl DataFileWriter {
+    pub(crate) fn new(
+        layout: &FileLayout,
+        storage: Storage,
+        reservation: MemoryReservation,
+    ) -> Result<Self> {
+        Ok(Self {
+            shaper: RowShaper::new(layout)?,
+            directory_url: layout.directory_url.clone(),
+            storage,
+            reservation,
+            open_files: FxHashMap::default(),
+            open_bytes: 0,
+            closed_files: Vec::new(),
+        })
+    }
+
+    pub(crate) async fn write_batch(&mut self, batch: &RecordBatch) -> Result<()> {
+        let batch = self.shaper.shape_batch(batch)?;
+        if batch.num_rows() == 0 {
+            return Ok(());
+        } else if self.shaper.partitioner.fields.is_empty() {
+            return self.append_rows(&[], &batch, || Ok(Vec::new())).await;
+        }
+        let (values, keys) = self.shaper.partitioner.compute_partitions(&batch)?;
+        let mut partitions = FxHashMap::<_, Vec<u32>>::default();
+        keys.iter()
+            .zip(0..)
+            .for_each(|(key, row)| partitions.entry(key.data()).or_default().push(row));
+        for (key, rows) in partitions {
+            let first_row = rows[0] as usize;
+            let rows = match rows.len() == batch.num_rows() {
+                true => batch.clone(),
+                false => take_record_batch(&batch, &UInt32Array::from(rows))
+                    .map_err(report_encoding_error)?,
+            };
+            self.append_rows(key, &rows, || {
+                values.iter().map(|it| get_constant(it, first_row)).collect()
+            })
+            .await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn finish_files(mut self) -> Result<Vec<DataFile>> {
+        while self.close_largest_file().await? {}
+        Ok(self.closed_files)
+    }
+
+    async fn append_rows(
+        &mut self,
+        key: &[u8],
+        rows: &RecordBatch,
+        get_partition: impl FnOnce() -> Result<Vec<Constant>>,
+    ) -> Result<()> {
+        let mut file = match self.open_files.remove(key) {
+            Some(file) => file,
+            None => OpenFile {
+                writer: create_writer(rows.schema())?,
+                partition: get_partition()?,
+                memory_bytes: 0,
+            },
+        };
+        file.writer.write(rows).map_err(report_encoding_error)?;
+        let memory_bytes = file.writer.inner().capacity()
+            + file.writer.memory_size()
+            + rows.num_columns() * COLUMN_OVERHEAD_BYTES;
+        self.open_bytes = self.open_bytes + memory_bytes
+            - std::mem::replace(&mut file.memory_bytes, memory_bytes);
+        if file.writer.bytes_written() + file.writer.in_progress_size() >= TARGET_FILE_BYTES {
+            self.close_file(file).await?;
+        } else {
+            self.open_files.insert(key.into(), file);
+        }
+        while self.reservation.try_resize(self.open_bytes).is_err()
+            && self.close_largest_file().await?
+        {}
+        Ok(())
+    }
+
+    /// Returns `false` if no file is open.
+    async fn close_largest_file(&mut self) -> Result<bool> {
+        let key = self
+            .open_files
+            .iter()
+            .max_by_key(|(_, file)| file.memory_bytes)
+            .map(|(key, _)| key.clone());
+        match key.and_then(|key| self.open_files.remove(&key)) {
+            Some(file) => self.close_file(file).await.map(|()| true),
+            None => Ok(false),
+        }
+    }
+
+    async fn close_file(
+        &mut self,
+        OpenFile { mut writer, partition, memory_bytes }: OpenFile,
+    ) -> Result<()> {
+        let footer = writer.finish().map_err(report_encoding_error)?;
+        let content = std::mem::take(writer.inner_mut());
+        let url = format!("{}/{}.parquet", self.directory_url, Uuid::new_v4().simple());
+        self.closed_files.push(DataFile {
+            url: url.clone(),
+            size_bytes: content.len() as i64,
+            row_count: footer.file_metadata().num_rows(),
+            partition,
+            split_offsets: footer
+                .row_groups()
+                .iter()
+                .map(|it| it.column(0).byte_range().0 as i64)
+                .collect(),
+            columns: collect_metrics(&footer),
+        });
+        let storage = self.storage.clone();
+        let upload = self
+            .storage
+            .get_runtime()
+            .spawn(async move { storage.write_object(&url, content.into()).await });
+        upload.await.map_err(report_encoding_error)??;
+        self.open_bytes -= memory_bytes;
+        Ok(())
+    }
+}
+
+fn create_writer(schema: SchemaRef) -> Result<ArrowWriter<Vec<u8>>> {
+    let properties = WriterProperties::builder()
+        .set_compression(Compression::ZSTD(ZstdLevel::default()))
+        .set_max_row_group_row_count(Some(ROW_GROUP_ROW_COUNT))
+        .set_max_row_group_bytes(Some(ROW_GROUP_BYTES));
+    // Arrow's own schema would make other readers return the engine's string views.
+    let options = ArrowWriterOptions::new()
+        .with_properties(properties.build())
+        .with_skip_arrow_metadata(true);
+    ArrowWriter::try_new_with_options(Vec::new(), schema, options).map_err(report_encoding_error)
+}

@@ -1,0 +1,62 @@
+//! Writes to a catalog. A write is a query whose last stages write files and commit them.
+//!
+//! - `planning` turns a statement into a `plan`, which the query's graph carries.
+//! - `data_files` divides rows by their `partitions` and writes them with `statistics`.
+//! - `protocol` commits the winning attempts' files exactly once, through steps in the ledger.
+//!   `changes` gives it each request to the catalog, and `snapshots` and `manifests` the content.
+//! - `operators` connects them to the executor, and `schemas` converts types.
+
+mod changes;
+mod data_files;
+mod manifests;
+mod operators;
+mod partitions;
+mod plan;
+mod planning;
+mod protocol;
+mod schemas;
+mod snapshots;
+mod statistics;
+
+use std::sync::Arc;
+
+use shoal_catalog::{Catalog, Committer};
+use shoal_core::{Error, ErrorKind};
+use shoal_ledger::{Ledger, WriteResolver};
+use shoal_storage::Storage;
+
+pub use operators::create_result_schema;
+pub use planning::{PreparedWrite, SourceColumns};
+
+/// One node's part in all writes.
+pub struct Writer {
+    catalog: Arc<Catalog>,
+    committer: Arc<dyn Committer>,
+    ledger: Arc<Ledger>,
+    storage: Storage,
+}
+
+impl Writer {
+    /// Creates the writer, and lets `ledger` end writes through it.
+    pub fn new(catalog: Arc<Catalog>, ledger: Arc<Ledger>, storage: Storage) -> Arc<Self> {
+        let writer =
+            Arc::new(Self { committer: catalog.create_committer(), catalog, ledger, storage });
+        writer
+            .ledger
+            .set_write_resolver(Arc::downgrade(&(writer.clone() as Arc<dyn WriteResolver>)));
+        writer
+    }
+}
+
+fn create_unsupported_error(feature: impl std::fmt::Display) -> Error {
+    Error::new(ErrorKind::Unsupported, format!("writing {feature} is not supported"))
+}
+
+fn report_encoding_error(error: impl std::fmt::Display) -> Error {
+    Error::internal(format!("cannot encode or decode a part of a write: {error}"))
+}
+
+/// Returns the elements of a JSON array, and none of any other value.
+fn list_items(list: &serde_json::Value) -> &[serde_json::Value] {
+    list.as_array().map_or(&[], Vec::as_slice)
+}

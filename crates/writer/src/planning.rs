@@ -1,0 +1,571 @@
+//! Turns a statement into a [`WritePlan`], under its user's grants. Nothing becomes visible here.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Fields, Schema, SchemaRef};
+use chrono::Utc;
+use futures::future::BoxFuture;
+use serde_json::{Value, json};
+use shoal_catalog::{
+    ObjectKind, StoredObject, find_equal_item, find_item, get_metadata_directory, is_valid_name,
+};
+use shoal_core::{Error, ErrorKind, Result};
+use shoal_ledger::WriteMarker;
+use shoal_planner::{PlanRef, WriteOperator, WritePhase};
+use shoal_sql::{Dialect, OnConflict, Session, TableDefinition, Write, WriteAction};
+use uuid::Uuid;
+
+use crate::changes::WRITE_ID_KEY;
+use crate::data_files::RowShaper;
+use crate::plan::{Change, FileLayout, WritePlan};
+use crate::schemas::{SchemaBuilder, parse_fields};
+use crate::{
+    Writer, create_result_schema, create_unsupported_error, list_items, report_encoding_error,
+};
+
+const FIRST_PARTITION_FIELD_ID: i64 = 1000;
+
+/// Describes the statement's query.
+pub type SourceColumns<'a> = BoxFuture<'a, Result<SchemaRef>>;
+
+/// A write whose query is still to be planned.
+pub struct PreparedWrite {
+    plan: WritePlan,
+    /// The columns that the query's are converted to, or `None` if its rows are not needed.
+    pub target_columns: Option<SchemaRef>,
+}
+
+impl PreparedWrite {
+    /// Returns the plan that writes and commits `rows`, and its columns.
+    pub fn create_plan(&self, rows: PlanRef) -> Result<(PlanRef, SchemaRef)> {
+        let mut plan = self.plan.clone();
+        if let Some(layout) = &mut plan.layout {
+            layout.column_indices.truncate(rows.schema().fields().len());
+        }
+        let operator = WriteOperator {
+            phase: WritePhase::Commit,
+            is_partitioned: plan
+                .layout
+                .as_ref()
+                .is_some_and(|it| !list_items(&it.spec["fields"]).is_empty()),
+            plan: serde_json::to_vec(&plan).map_err(report_encoding_error)?.into(),
+        };
+        Ok((operator.create_plan(WritePhase::Commit, rows), create_result_schema(&plan.command)))
+    }
+
+    /// Returns what the query's header records.
+    pub fn create_marker(&self) -> WriteMarker {
+        WriteMarker {
+            plan_id: self.plan.id,
+            directory_url: self.plan.layout.as_ref().map(|it| it.directory_url.clone()),
+        }
+    }
+}
+
+/// The object that a statement names.
+struct Target<'a> {
+    write: &'a Write,
+    namespace: String,
+    name: String,
+    existing: Option<StoredObject>,
+    plan_id: u64,
+}
+
+impl Target<'_> {
+    /// Returns the object if it has this kind. Its absence is an error unless `is_optional`.
+    fn get_object(&self, is_view: bool, is_optional: bool) -> Result<Option<&StoredObject>> {
+        let (Self { namespace, name, .. }, kind) = (self, if is_view { "view" } else { "table" });
+        match &self.existing {
+            Some(object) if (object.kind == ObjectKind::View) == is_view => Ok(Some(object)),
+            Some(_) => Err(Error::new(
+                ErrorKind::InvalidQuery,
+                format!("\"{namespace}.{name}\" is not a {kind}"),
+            )),
+            None if is_optional => Ok(None),
+            None => Err(Error::new(
+                ErrorKind::UndefinedTable,
+                format!("Iceberg {kind} \"{namespace}.{name}\" does not exist"),
+            )),
+        }
+    }
+
+    fn get_writable_table(&self) -> Result<&StoredObject> {
+        let table = self.get_object(false, false)?.expect("the table is not optional");
+        check_format(&table.metadata)?;
+        Ok(table)
+    }
+
+    fn report_duplicate(&self) -> Error {
+        Error::new(
+            ErrorKind::DuplicateTable,
+            format!("\"{}.{}\" already exists", self.namespace, self.name),
+        )
+    }
+
+    /// Returns the query's columns under the statement's names.
+    async fn name_columns(&self, source: SourceColumns<'_>) -> Result<Fields> {
+        let (source, names) = (source.await?, &self.write.columns);
+        if names.len() > source.fields().len() {
+            return Err(Error::new(
+                ErrorKind::Syntax,
+                "the statement names more columns than its query has",
+            ));
+        }
+        let rename = |(index, field): (usize, &Arc<arrow::datatypes::Field>)| {
+            field.as_ref().clone().with_name(names.get(index).unwrap_or(field.name()))
+        };
+        Ok(source.fields().iter().enumerate().map(rename).collect())
+    }
+
+    /// `metadata` supplies the directories.
+    fn create_layout(&self, metadata: &Value, schema: &Value, spec: &Value) -> FileLayout {
+        let location = format!(
+            "{}/data",
+            metadata["location"].as_str().unwrap_or_default().trim_end_matches('/')
+        );
+        let data_url = metadata["properties"]["write.data.path"].as_str().unwrap_or(&location);
+        FileLayout {
+            directory_url: format!("{}/{:016x}", data_url.trim_end_matches('/'), self.plan_id),
+            metadata_url: get_metadata_directory(metadata),
+            column_indices: (0..list_items(&schema["fields"]).len()).collect(),
+            schema: schema.clone(),
+            spec: spec.clone(),
+        }
+    }
+
+    fn create_current_layout(&self, metadata: &Value) -> Result<FileLayout> {
+        let schema = find_item(&metadata["schemas"], "schema-id", &metadata["current-schema-id"]);
+        let spec = find_item(&metadata["partition-specs"], "spec-id", &metadata["default-spec-id"]);
+        let (schema, spec) = schema.zip(spec).ok_or_else(|| {
+            Error::new(
+                ErrorKind::Corrupt,
+                "the table's current schema or partition spec is missing",
+            )
+        })?;
+        Ok(self.create_layout(metadata, schema, spec))
+    }
+}
+
+fn check_format(metadata: &Value) -> Result<()> {
+    match &metadata["format-version"] {
+        _ if !metadata["properties"]["encryption.key-id"].is_null() => {
+            Err(create_unsupported_error("an encrypted table"))
+        }
+        version if *version != 2 => {
+            Err(create_unsupported_error(format!("a table of Iceberg's format version {version}")))
+        }
+        _ => Ok(()),
+    }
+}
+
+impl Writer {
+    /// Checks `write` against the catalog. `source` is awaited only if the statement defines columns.
+    pub async fn prepare_write(
+        &self,
+        session: &Session,
+        write: &Write,
+        source: SourceColumns<'_>,
+    ) -> Result<PreparedWrite> {
+        let plan_id = rand::random_range(1..=i64::MAX as u64);
+        let (namespace, name, existing) = self.resolve_target(session, write).await?;
+        let target = Target { write, namespace, name, existing, plan_id };
+        let Target { namespace, existing, .. } = &target;
+        let (mut layout, mut has_rows) = (None, false);
+        let change = match &write.action {
+            WriteAction::CreateTable { on_conflict: OnConflict::Skip, .. }
+            | WriteAction::CreateView { on_conflict: OnConflict::Skip, .. }
+                if existing.is_some() =>
+            {
+                Change::Nothing
+            }
+            WriteAction::CreateTable { on_conflict: OnConflict::Fail, .. }
+            | WriteAction::CreateView { on_conflict: OnConflict::Fail, .. }
+                if existing.is_some() =>
+            {
+                return Err(target.report_duplicate());
+            }
+            WriteAction::CreateTable { on_conflict, definition } => {
+                let columns = target.name_columns(source).await?;
+                let (change, new_layout) = match existing {
+                    Some(_) => plan_replacement(&target, &columns, definition)?,
+                    None => self.plan_creation(&target, &columns, definition, *on_conflict).await?,
+                };
+                (layout, has_rows) = (Some(new_layout), definition.has_rows);
+                change
+            }
+            WriteAction::Insert | WriteAction::Truncate => {
+                let table = target.get_writable_table()?;
+                let mut current = target.create_current_layout(&table.metadata)?;
+                if !write.columns.is_empty() {
+                    current.column_indices =
+                        find_columns(&current.schema, &write.columns, session.get_dialect())?;
+                }
+                (layout, has_rows) = (Some(current), matches!(write.action, WriteAction::Insert));
+                let expected_fields =
+                    select_fields(&table.metadata, &["format-version", "current-schema-id"]);
+                Change::UpdateTable {
+                    uuid: table.get_uuid().to_owned(),
+                    expected_fields,
+                    keeps_rows: has_rows,
+                    updates: Vec::new(),
+                }
+            }
+            WriteAction::CreateView { sql, .. } => {
+                let uuid = target.get_object(true, true)?.map(|it| it.get_uuid().to_owned());
+                let fields = SchemaBuilder { last_id: 0 }
+                    .convert_fields(&target.name_columns(source).await?, &Value::Null)?;
+                Change::PutView {
+                    uuid,
+                    schema: json!({"type": "struct", "schema-id": 0, "fields": fields}),
+                    version: create_view_version(session, sql, &target),
+                }
+            }
+            WriteAction::Drop { is_view, is_optional } => {
+                match target.get_object(*is_view, *is_optional)? {
+                    Some(object) => {
+                        Change::Drop { kind: object.kind, uuid: object.get_uuid().to_owned() }
+                    }
+                    None => Change::Nothing,
+                }
+            }
+            WriteAction::Rename { is_view, is_optional, new_name } => {
+                let (new_namespace, name) = split_name(session, new_name)?;
+                let new_namespace = new_namespace.unwrap_or(namespace.clone());
+                // The new name may be one that the user can read.
+                session.get_grants().check_table(namespace, &target.name)?;
+                session.get_grants().check_write(&new_namespace, Some(&name))?;
+                self.check_namespace(&new_namespace).await?;
+                match target.get_object(*is_view, *is_optional)? {
+                    Some(object) => Change::Rename {
+                        uuid: object.get_uuid().to_owned(),
+                        namespace: new_namespace,
+                        name,
+                    },
+                    None => Change::Nothing,
+                }
+            }
+            WriteAction::CreateSchema { .. } if self.committer.reads_directories() => {
+                Change::Nothing
+            }
+            WriteAction::CreateSchema { on_conflict } => {
+                Change::CreateNamespace { may_exist: *on_conflict == OnConflict::Skip }
+            }
+            WriteAction::DropSchema { is_optional } => {
+                if !is_optional {
+                    self.check_namespace(namespace).await?;
+                }
+                Change::DropNamespace
+            }
+        };
+        let mut target_columns = None;
+        if let Some(layout) = &layout {
+            let schema = RowShaper::new(layout)?.schema.project(&layout.column_indices);
+            target_columns = Some(Arc::new(schema.map_err(report_encoding_error)?))
+                .filter(|_: &Arc<Schema>| has_rows);
+        }
+        let Target { namespace, name, .. } = target;
+        Ok(PreparedWrite {
+            plan: WritePlan {
+                id: plan_id,
+                command: write.get_command().to_owned(),
+                namespace,
+                name,
+                change,
+                layout,
+            },
+            target_columns,
+        })
+    }
+
+    /// A name without a namespace is created in the first one of the search path, and found in any.
+    async fn resolve_target(
+        &self,
+        session: &Session,
+        write: &Write,
+    ) -> Result<(String, String, Option<StoredObject>)> {
+        let grants = session.get_grants();
+        if let WriteAction::CreateSchema { .. } | WriteAction::DropSchema { .. } = write.action {
+            let (namespace, name) =
+                split_name(session, &[&write.name[..], &["_".to_owned()]].concat())?;
+            let namespace = namespace.unwrap_or_default();
+            return grants.check_write(&namespace, None).map(|()| (namespace, name, None));
+        }
+        let (namespace, name) = split_name(session, &write.name)?;
+        let is_creation = matches!(
+            write.action,
+            WriteAction::CreateTable { .. } | WriteAction::CreateView { .. }
+        );
+        let mut namespaces = namespace.map_or_else(|| session.get_search_path(), |it| vec![it]);
+        namespaces.retain(|it| is_valid_name(it) && !is_system_namespace(it));
+        namespaces.truncate(if is_creation { 1 } else { usize::MAX });
+        for namespace in &namespaces {
+            if namespaces.len() > 1
+                && !grants.can_read_table(namespace, &name)
+                && grants.check_write(namespace, Some(&name)).is_err()
+            {
+                continue;
+            } else if namespaces.len() == 1 {
+                grants.check_write(namespace, Some(&name))?;
+            }
+            if let Some(object) = self.committer.load_object(namespace, &name).await? {
+                return grants
+                    .check_write(namespace, Some(&name))
+                    .map(|()| (namespace.clone(), name, Some(object)));
+            }
+            if self.committer.reads_directories() {
+                match self.catalog.inspect_object(namespace, &name).await {
+                    Err(Error { kind: ErrorKind::UndefinedTable, .. }) => {}
+                    found => {
+                        return Err(found.err().unwrap_or_else(|| {
+                            create_unsupported_error(format!(
+                                "\"{namespace}.{name}\", a directory of Parquet files,"
+                            ))
+                        }));
+                    }
+                }
+            }
+        }
+        let namespace = namespaces.into_iter().next().ok_or_else(|| {
+            Error::new(ErrorKind::UndefinedSchema, format!("no schema is selected for \"{name}\""))
+        })?;
+        if is_creation {
+            self.check_namespace(&namespace).await?;
+        }
+        Ok((namespace, name, None))
+    }
+
+    async fn check_namespace(&self, namespace: &str) -> Result<()> {
+        match self.committer.has_namespace(namespace).await? {
+            true => Ok(()),
+            false => Err(Error::new(
+                ErrorKind::UndefinedSchema,
+                format!("schema \"{namespace}\" does not exist"),
+            )),
+        }
+    }
+
+    async fn plan_creation(
+        &self,
+        target: &Target<'_>,
+        columns: &Fields,
+        definition: &TableDefinition,
+        on_conflict: OnConflict,
+    ) -> Result<(Change, FileLayout)> {
+        let mut draft = json!({
+            "format-version": 2,
+            "table-uuid": Uuid::new_v4(),
+            "last-sequence-number": 0,
+            "last-updated-ms": Utc::now().timestamp_millis(),
+            "current-schema-id": 0,
+            "default-spec-id": 0,
+            "default-sort-order-id": 0,
+            "sort-orders": [{"order-id": 0, "fields": []}],
+            "properties": create_properties(definition),
+        });
+        let (schema, last_column_id) = build_schema(&draft, columns, definition)?;
+        let spec = build_spec(&draft, &schema, definition)?;
+        let last_partition_id = FIRST_PARTITION_FIELD_ID - 1 + definition.partitioning.len() as i64;
+        (draft["last-column-id"], draft["last-partition-id"]) =
+            (last_column_id.into(), last_partition_id.into());
+        (draft["schemas"], draft["partition-specs"]) = (json!([schema]), json!([spec]));
+        RowShaper::new(&target.create_current_layout(&draft)?)?;
+
+        let staged = self.committer.stage_table(&target.namespace, &target.name, draft).await?;
+        check_format(&staged)?;
+        let mut layout = target.create_current_layout(&staged)?;
+        if self.committer.reads_directories() {
+            // Readers skip a name that begins with an underscore, so the table is absent until its commit.
+            layout.directory_url = format!(
+                "{}/_{:016x}",
+                staged["location"].as_str().unwrap_or_default(),
+                target.plan_id
+            );
+            layout.metadata_url = layout.directory_url.clone();
+        }
+        Ok((Change::CreateTable { staged, may_exist: on_conflict == OnConflict::Skip }, layout))
+    }
+}
+
+/// The table keeps its UUID and its history.
+fn plan_replacement(
+    target: &Target,
+    columns: &Fields,
+    definition: &TableDefinition,
+) -> Result<(Change, FileLayout)> {
+    let table = target.get_writable_table()?;
+    let metadata = &table.metadata;
+    let (mut schema, last_column_id) = build_schema(metadata, columns, definition)?;
+    let mut spec = build_spec(metadata, &schema, definition)?;
+    let mut sort_order = json!({"order-id": 0, "fields": []});
+    let mut updates =
+        vec![json!({"action": "set-properties", "updates": create_properties(definition)})];
+    for (item, field, list, id_key, select_action) in [
+        (&mut schema, "schema", "schemas", "schema-id", "set-current-schema"),
+        (&mut spec, "spec", "partition-specs", "spec-id", "set-default-spec"),
+        (&mut sort_order, "sort-order", "sort-orders", "order-id", "set-default-sort-order"),
+    ] {
+        let equal = find_equal_item(&metadata[list], item);
+        match equal {
+            Some(equal) => *item = equal.clone(),
+            None => {
+                let max_id =
+                    list_items(&metadata[list]).iter().filter_map(|it| it[id_key].as_i64()).max();
+                item[id_key] =
+                    max_id.filter(|_| field != "sort-order").map_or(0, |it| it + 1).into();
+                let mut update = json!({"action": format!("add-{field}"), field: item});
+                if field == "schema" {
+                    update["last-column-id"] = last_column_id.into();
+                }
+                updates.push(update);
+            }
+        }
+        updates.push(json!({"action": select_action, format!("{field}-id"): equal.map_or(json!(-1), |it| it[id_key].clone())}));
+    }
+    let expected_fields = select_fields(
+        metadata,
+        &["format-version", "schemas", "partition-specs", "last-column-id", "last-partition-id"],
+    );
+    let change = Change::UpdateTable {
+        uuid: table.get_uuid().to_owned(),
+        expected_fields,
+        keeps_rows: false,
+        updates,
+    };
+    Ok((change, target.create_layout(metadata, &schema, &spec)))
+}
+
+/// Also returns the last column ID of a table with `metadata` and this schema.
+fn build_schema(
+    metadata: &Value,
+    columns: &Fields,
+    definition: &TableDefinition,
+) -> Result<(Value, i64)> {
+    let previous = find_item(&metadata["schemas"], "schema-id", &metadata["current-schema-id"]);
+    let mut builder = SchemaBuilder { last_id: metadata["last-column-id"].as_i64().unwrap_or(0) };
+    let mut fields =
+        builder.convert_fields(columns, previous.map_or(&Value::Null, |it| &it["fields"]))?;
+    for (index, column) in columns.iter().enumerate() {
+        fields[index]["required"] = definition.required_columns.contains(column.name()).into();
+    }
+    Ok((json!({"type": "struct", "schema-id": 0, "fields": fields}), builder.last_id))
+}
+
+/// A field that an earlier spec of `metadata` has keeps its ID.
+fn build_spec(metadata: &Value, schema: &Value, definition: &TableDefinition) -> Result<Value> {
+    let mut last_id =
+        metadata["last-partition-id"].as_i64().unwrap_or(0).max(FIRST_PARTITION_FIELD_ID - 1);
+    let mut fields = Vec::<Value>::new();
+    for (column, transform) in &definition.partitioning {
+        let source_id = &schema["fields"]
+            [find_columns(schema, std::slice::from_ref(column), Dialect::Postgres)?[0]]["id"];
+        let is_same = |it: &&Value| it["source-id"] == *source_id && it["transform"] == **transform;
+        let name = match transform.split('[').next() {
+            Some("identity") | None => column.clone(),
+            Some("truncate") => format!("{column}_trunc"),
+            Some(kind) => format!("{column}_{kind}"),
+        };
+        let is_column = name != *column
+            && find_item(&schema["fields"], "name", &name.as_str().into()).is_some();
+        if is_column || fields.iter().any(|it| it["name"] == *name) {
+            return Err(Error::new(
+                ErrorKind::InvalidParameter,
+                format!("the partition field {name:?} repeats the name of another or of a column"),
+            ));
+        }
+        let mut earlier = list_items(&metadata["partition-specs"])
+            .iter()
+            .flat_map(|it| list_items(&it["fields"]));
+        let id =
+            earlier.find(is_same).and_then(|it| it["field-id"].as_i64()).unwrap_or_else(|| {
+                last_id += 1;
+                last_id
+            });
+        fields.push(
+            json!({"name": name, "transform": transform, "source-id": source_id, "field-id": id}),
+        );
+    }
+    Ok(json!({"spec-id": 0, "fields": fields}))
+}
+
+fn create_properties(definition: &TableDefinition) -> Value {
+    let mut properties = json!({"write.parquet.compression-codec": "zstd"});
+    if let Some(comment) = &definition.comment {
+        properties["comment"] = comment.as_str().into();
+    }
+    properties
+}
+
+fn create_view_version(session: &Session, sql: &str, target: &Target) -> Value {
+    let dialect = if session.get_dialect() == Dialect::Trino { "trino" } else { "postgresql" };
+    let namespace = session.get_search_path().into_iter().find(|it| !is_system_namespace(it));
+    json!({
+        "version-id": 1,
+        "schema-id": 0,
+        "timestamp-ms": Utc::now().timestamp_millis(),
+        "summary": {"engine-name": "shoal", WRITE_ID_KEY: target.plan_id.to_string()},
+        "default-namespace": Vec::from_iter(namespace.as_ref().unwrap_or(&target.namespace).split('.')),
+        "representations": [{"type": "sql", "sql": sql, "dialect": dialect}],
+    })
+}
+
+/// Returns the index of each of `names` in `schema`. Trino's names ignore case.
+fn find_columns(schema: &Value, names: &[String], dialect: Dialect) -> Result<Vec<usize>> {
+    let fields = parse_fields(schema)?;
+    let mut indices = Vec::new();
+    for name in names {
+        let is_match =
+            |it: &String| it == name || dialect == Dialect::Trino && it.to_lowercase() == *name;
+        let index = fields.iter().position(|it| is_match(it.name()));
+        let index = index.ok_or_else(|| {
+            Error::new(ErrorKind::UndefinedColumn, format!("the table has no column {name:?}"))
+        })?;
+        if indices.contains(&index) {
+            return Err(Error::new(
+                ErrorKind::InvalidQuery,
+                format!("column {name:?} is specified more than once"),
+            ));
+        }
+        indices.push(index);
+    }
+    Ok(indices)
+}
+
+fn select_fields(metadata: &Value, keys: &[&str]) -> Value {
+    keys.iter().map(|&key| (key, metadata[key].clone())).collect()
+}
+
+/// Splits `[[<database>.]<namespace>.]<name>`.
+fn split_name(session: &Session, parts: &[String]) -> Result<(Option<String>, String)> {
+    let (namespace, name) = match parts {
+        [name] => (None, name),
+        [namespace, name] => (Some(namespace), name),
+        [database, namespace, name] if database == session.get_database() => {
+            (Some(namespace), name)
+        }
+        _ => {
+            return Err(Error::new(
+                ErrorKind::UndefinedSchema,
+                format!(
+                    "{:?} is not in this session's database {:?}",
+                    parts.join("."),
+                    session.get_database()
+                ),
+            ));
+        }
+    };
+    // `$` introduces a metadata table.
+    if !is_valid_name(name)
+        || name.contains('$')
+        || namespace.is_some_and(|it| !is_valid_name(it) || is_system_namespace(it))
+    {
+        return Err(Error::new(
+            ErrorKind::InvalidParameter,
+            format!("{:?} cannot be written", parts.join(".")),
+        ));
+    }
+    Ok((namespace.cloned(), name.clone()))
+}
+
+fn is_system_namespace(name: &str) -> bool {
+    ["information_schema", "pg_catalog", "pg_temp", "system", "$user"].contains(&name)
+}

@@ -1,0 +1,194 @@
+//! Converts between Arrow's types and Iceberg's JSON, and gives arrays the types of a table.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, ListArray, MapArray, StructArray, new_null_array};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, Field, Fields};
+use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
+use serde_json::{Value, json};
+use shoal_catalog::parse_primitive_type;
+use shoal_core::{Error, ErrorKind, Result};
+use shoal_functions::decimals::{NUMERIC, export_field, export_values};
+use shoal_sql::convert_error;
+
+use crate::{create_unsupported_error, list_items};
+
+/// Numbers the fields of new columns.
+pub(crate) struct SchemaBuilder {
+    pub last_id: i64,
+}
+
+impl SchemaBuilder {
+    /// Like Java, it numbers the fields of a struct before their children. A column of `previous` that has
+    /// the same name and primitive type keeps its ID.
+    pub(crate) fn convert_fields(&mut self, fields: &Fields, previous: &Value) -> Result<Value> {
+        let mut columns = Vec::<Value>::new();
+        for field in fields {
+            if columns.iter().any(|it| {
+                it["name"].as_str().is_some_and(|it| it.eq_ignore_ascii_case(field.name()))
+            }) {
+                let message = format!("column {:?} is specified more than once", field.name());
+                return Err(Error::new(ErrorKind::InvalidQuery, message));
+            }
+            let type_name = name_primitive_type(field).map(Value::from);
+            let is_same = |it: &&Value| {
+                it["name"] == **field.name() && Some(&it["type"]) == type_name.as_ref()
+            };
+            let id = list_items(previous)
+                .iter()
+                .find(is_same)
+                .map_or_else(|| self.assign_id(), |it| it["id"].clone());
+            columns.push(json!({"id": id, "name": field.name(), "required": false}));
+        }
+        for (column, field) in columns.iter_mut().zip(fields) {
+            column["type"] = self.convert_type(field)?;
+        }
+        Ok(columns.into())
+    }
+
+    fn convert_type(&mut self, field: &Field) -> Result<Value> {
+        Ok(match field.data_type() {
+            DataType::Struct(fields) if !fields.is_empty() => {
+                json!({"type": "struct", "fields": self.convert_fields(fields, &Value::Null)?})
+            }
+            DataType::List(element) => {
+                let id = self.assign_id();
+                json!({"type": "list", "element-id": id, "element-required": false, "element": self.convert_type(element)?})
+            }
+            DataType::Map(entries, _) if let DataType::Struct(entry) = entries.data_type() => {
+                let (key_id, value_id) = (self.assign_id(), self.assign_id());
+                let (key, value) = (self.convert_type(&entry[0])?, self.convert_type(&entry[1])?);
+                json!({"type": "map", "key-id": key_id, "key": key, "value-id": value_id, "value-required": false, "value": value})
+            }
+            other => name_primitive_type(field).map(Value::from).ok_or_else(|| {
+                let message = format!(
+                    "Iceberg has no type for column {:?}, which is {other}; cast it",
+                    field.name()
+                );
+                Error::new(ErrorKind::Unsupported, message)
+            })?,
+        })
+    }
+
+    fn assign_id(&mut self) -> Value {
+        self.last_id += 1;
+        self.last_id.into()
+    }
+}
+
+fn name_primitive_type(field: &Field) -> Option<String> {
+    use DataType::*;
+    let name = match field.data_type() {
+        &NUMERIC => return name_primitive_type(&export_field(&Arc::new(field.clone()))),
+        &Decimal128(precision, scale) if (0..=precision as i8).contains(&scale) => {
+            return Some(format!("decimal({precision}, {scale})"));
+        }
+        Boolean => "boolean",
+        Int8 | Int16 | Int32 | UInt8 | UInt16 => "int",
+        Int64 | UInt32 => "long",
+        UInt64 => "decimal(20, 0)",
+        Float32 => "float",
+        Float64 => "double",
+        Date32 => "date",
+        Time64(_) => "time",
+        Timestamp(_, None) => "timestamp",
+        Timestamp(_, Some(_)) => "timestamptz",
+        Null | Utf8 | Utf8View | LargeUtf8 => "string",
+        FixedSizeBinary(16) => "uuid",
+        Binary | BinaryView | FixedSizeBinary(_) => "binary",
+        _ => return None,
+    };
+    Some(name.to_owned())
+}
+
+/// Returns the fields of the Iceberg struct or schema `parent`, as files store them.
+pub(crate) fn parse_fields(parent: &Value) -> Result<Fields> {
+    let parse = |it: &Value| {
+        parse_field(
+            it["name"].as_str().unwrap_or_default(),
+            &it["id"],
+            &it["type"],
+            &it["required"],
+        )
+    };
+    list_items(&parent["fields"]).iter().map(parse).collect()
+}
+
+fn parse_field(name: &str, id: &Value, json: &Value, is_required: &Value) -> Result<Field> {
+    let parse_child = |name: &str, is_required| {
+        parse_field(name, &json[format!("{name}-id")], &json[name], is_required)
+    };
+    let data_type = match json["type"].as_str() {
+        Some("struct") => DataType::Struct(parse_fields(json)?),
+        Some("list") => DataType::List(parse_child("element", &json["element-required"])?.into()),
+        Some("map") => {
+            let entry = vec![
+                parse_child("key", &Value::Bool(true))?,
+                parse_child("value", &json["value-required"])?,
+            ];
+            DataType::Map(Field::new_struct("key_value", entry, false).into(), false)
+        }
+        _ => json
+            .as_str()
+            .and_then(parse_primitive_type)
+            .ok_or_else(|| create_unsupported_error(format!("the type {json}")))?,
+    };
+    let metadata = HashMap::from([(PARQUET_FIELD_ID_META_KEY.to_owned(), id.to_string())]);
+    Ok(Field::new(name, data_type, *is_required != true).with_metadata(metadata))
+}
+
+/// Gives `array` the type of `field`, matching nested fields by position.
+pub(crate) fn conform_array(array: &ArrayRef, field: &Field) -> Result<ArrayRef> {
+    // Arrow refuses a NULL in a required child, unless its parent is NULL too.
+    let report_null = |_| {
+        let message = format!("a required part of column {:?} is NULL", field.name());
+        Error::new(ErrorKind::NotNullViolation, message)
+    };
+    Ok(match (array.data_type(), field.data_type()) {
+        (DataType::Null, target) => new_null_array(target, array.len()),
+        (DataType::Struct(source), DataType::Struct(fields)) if source.len() == fields.len() => {
+            let children = array
+                .as_struct()
+                .columns()
+                .iter()
+                .zip(fields)
+                .map(|(it, field)| conform_array(it, field));
+            Arc::new(
+                StructArray::try_new(
+                    fields.clone(),
+                    children.collect::<Result<_>>()?,
+                    array.nulls().cloned(),
+                )
+                .map_err(report_null)?,
+            )
+        }
+        (DataType::List(_), DataType::List(element)) => {
+            let (_, offsets, values, nulls) = array.as_list::<i32>().clone().into_parts();
+            Arc::new(
+                ListArray::try_new(
+                    element.clone(),
+                    offsets,
+                    conform_array(&values, element)?,
+                    nulls,
+                )
+                .map_err(report_null)?,
+            )
+        }
+        (DataType::Map(..), DataType::Map(entry, _)) => {
+            let (_, offsets, entries, nulls, _) = array.as_map().clone().into_parts();
+            let entries =
+                conform_array(&(Arc::new(entries) as ArrayRef), entry)?.as_struct().clone();
+            Arc::new(
+                MapArray::try_new(entry.clone(), offsets, entries, nulls, false)
+                    .map_err(report_null)?,
+            )
+        }
+        (&NUMERIC, target) => export_values(array, target).map_err(convert_error)?,
+        (_, target) => {
+            let strict = CastOptions { safe: false, ..CastOptions::default() };
+            cast_with_options(array, target, &strict).map_err(|it| convert_error(it.into()))?
+        }
+    })
+}

@@ -1,0 +1,116 @@
+//! Writes the manifests of a new snapshot.
+
+use chrono::Utc;
+use serde_json::{Value, json};
+use shoal_catalog::find_item;
+use shoal_core::Result;
+use shoal_storage::Storage;
+use uuid::Uuid;
+
+use crate::create_unsupported_error;
+use crate::manifests::{
+    SnapshotVersion, decode_manifest_list, encode_manifest, encode_manifest_list,
+};
+use crate::plan::{DataFile, FileLayout};
+
+/// Readers plan with one manifest in a task or in memory.
+const MAX_MANIFEST_FILE_COUNT: usize = 4096;
+
+/// The updates that make a snapshot current, and the files that were written for it.
+pub(crate) struct PreparedSnapshot {
+    pub updates: Vec<Value>,
+    pub urls: Vec<String>,
+}
+
+pub(crate) fn find_next_sequence_number(metadata: &Value) -> i64 {
+    metadata["last-sequence-number"].as_i64().unwrap_or_default() + 1
+}
+
+/// Prepares the snapshot `id`, which adds `files` to the table with `metadata`, or replaces its rows.
+pub(crate) async fn prepare_snapshot(
+    storage: &Storage,
+    metadata: &Value,
+    id: i64,
+    layout: &FileLayout,
+    files: &[DataFile],
+    keeps_rows: bool,
+) -> Result<PreparedSnapshot> {
+    let version = SnapshotVersion { id, sequence_number: find_next_sequence_number(metadata) };
+    let parent = find_item(&metadata["snapshots"], "snapshot-id", &metadata["current-snapshot-id"]);
+    let parent_id = parent.and_then(|it| it["snapshot-id"].as_i64());
+    let (mut manifests, mut urls, attempt_id) = (Vec::new(), Vec::new(), Uuid::new_v4());
+    for (index, files) in files.chunks(MAX_MANIFEST_FILE_COUNT).enumerate() {
+        let url = format!("{}/{attempt_id}-m{index}.avro", layout.metadata_url);
+        let (content, manifest) = encode_manifest(&url, layout, files, version)?;
+        storage.write_object(&url, content).await?;
+        manifests.push(manifest);
+        urls.push(url);
+    }
+    if parent.is_some()
+        != metadata["current-snapshot-id"].as_number().is_some_and(|it| it.as_i64() != Some(-1))
+    {
+        return Err(create_unsupported_error("a table whose current snapshot is missing"));
+    }
+    let kept_parent = parent.filter(|_| keeps_rows);
+    if let Some(parent) = kept_parent {
+        let url = parent["manifest-list"]
+            .as_str()
+            .ok_or_else(|| create_unsupported_error("after a snapshot without a manifest list"))?;
+        manifests.extend(decode_manifest_list(url, &storage.read(url).await?)?);
+    }
+    let list_url = format!("{}/snap-{id}-1-{attempt_id}.avro", layout.metadata_url);
+    storage.write_object(&list_url, encode_manifest_list(manifests, version, parent_id)?).await?;
+
+    let operation = if keeps_rows || parent.is_none() { "append" } else { "overwrite" };
+    let mut snapshot = json!({
+        "snapshot-id": id,
+        "sequence-number": version.sequence_number,
+        // Time travel needs the times in order, and another writer's clock may be ahead.
+        "timestamp-ms": Utc::now().timestamp_millis().max(metadata["last-updated-ms"].as_i64().unwrap_or_default()),
+        "manifest-list": list_url,
+        "schema-id": layout.schema["schema-id"],
+        "summary": create_summary(operation, kept_parent, files),
+    });
+    if let Some(parent_id) = parent_id {
+        snapshot["parent-snapshot-id"] = parent_id.into();
+    }
+    let mut reference =
+        metadata["refs"]["main"].as_object().cloned().map_or(json!({}), Value::Object);
+    for (key, value) in [
+        ("action", json!("set-snapshot-ref")),
+        ("ref-name", json!("main")),
+        ("type", json!("branch")),
+        ("snapshot-id", json!(id)),
+    ] {
+        reference[key] = value;
+    }
+    urls.push(list_url);
+    Ok(PreparedSnapshot {
+        updates: vec![json!({"action": "add-snapshot", "snapshot": snapshot}), reference],
+        urls,
+    })
+}
+
+/// A total that `kept_parent` lacks is omitted.
+fn create_summary(operation: &str, kept_parent: Option<&Value>, files: &[DataFile]) -> Value {
+    let mut summary = json!({"operation": operation, "engine-name": "shoal"});
+    for (name, added) in [
+        ("data-files", files.len() as i64),
+        ("records", files.iter().map(|it| it.row_count).sum()),
+        ("files-size", files.iter().map(|it| it.size_bytes).sum()),
+        ("delete-files", 0),
+        ("position-deletes", 0),
+        ("equality-deletes", 0),
+    ] {
+        let key = format!("total-{name}");
+        if let Some(total) =
+            kept_parent.map_or(Some(0), |it| it["summary"][&key].as_str()?.parse::<i64>().ok())
+        {
+            summary[key] = (total + added).to_string().into();
+        }
+        if added > 0 {
+            summary[format!("added-{name}")] = added.to_string().into();
+        }
+    }
+    summary
+}

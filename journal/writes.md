@@ -1,0 +1,31 @@
+# Committing writes exactly once
+
+**Problem.** A write has two commit points, the ledger's manifest and the catalog's swap, and any node may die or pause between them.
+
+| Where the swap happens | Verdict |
+|---|---|
+| After a manifest that says *committing*, with a second record for the outcome | The first design, and not built. Every reader of a manifest would need the second record: four protocols, the query log and collection. A sweeper would have to finish what a dead driver began |
+| In the query's last task, before the manifest | Chosen. Leases, copies and takeover already run a task until it ends, and the manifest stays the only outcome that anything reads |
+
+The price is that a failure needs a fence. Before it commits a failure or a cancellation, the ledger proposes *aborted* as the write's first
+step. If *committing* is there already, that node finishes the commit itself and stores its outcome instead.
+
+**Evidence.** Searching the history for the snapshot's ID proves success, but its absence proves nothing once snapshots expire. Sequence
+numbers do: a request names the next one, so another snapshot with that number shows that it has not applied and never can. If the number is
+used and its snapshot is gone, the outcome is unknown and nothing is sent again. Format 1 has no sequence numbers, so it is not written.
+
+**No second creation, drop or rename.** dbt creates a table and at once renames it. A second request, sent because the first seemed lost,
+would let the first arrive after that rename and create the name again. So these end as unknown where an insert would be repeated.
+
+**Two plans of one query.** Tasks start before the accept record is stored, and a repeated request can plan the same ID at two nodes. The
+commit therefore waits for the accept record and continues only if that names its plan.
+
+**What the tests found.**
+
+- pyiceberg reads a table in the Hadoop layout by `version-hint.text` alone. A commit whose reply was lost was confirmed from the listing and
+  never updated the hint. Now whichever node sees the commit does.
+- SeaweedFS's table buckets refuse a manifest list unless it is named as Java names it.
+- pyiceberg 0.12 reads an Avro `double` as a `float`, so the test of partitions uses values that fit both.
+
+**Files.** A file is built in memory and sent in one request, which can be repeated. `object_store` cannot repeat one part of a multipart
+upload without its own retries, which the storage layer turns off. Under 5% errors, a large upload would then rarely finish.
