@@ -13,7 +13,7 @@ use parquet::file::metadata::RowGroupMetaData;
 use quick_cache::sync::{Cache, DefaultLifecycle, GuardResult, PlaceholderGuard};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 use shoal_core::Result;
-use shoal_vector::{CodedVector, ValueIndex, Vector};
+use shoal_vector::{PackedVector, ValueIndex, Vector};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed, xxh3_128_with_seed};
 
 use crate::decoder::choose_segment_row_count;
@@ -100,6 +100,7 @@ enum Key {
 #[derive(Clone)]
 enum Entry {
     Vectors(CachedVectors),
+    Derived(Arc<Vector>),
     /// `None` if the column is not worth an index.
     ValueIndex(Option<Arc<ValueIndex>>),
     Footer(Arc<Footer>),
@@ -120,7 +121,7 @@ enum Entry {
 /// One vector for each segment, except that a constant has one for all segments but the last.
 #[derive(Clone)]
 pub(crate) struct CachedVectors {
-    pub(crate) vectors: Arc<[Vector]>,
+    pub(crate) vectors: Arc<[PackedVector]>,
     pub(crate) memory_bytes: usize,
 }
 
@@ -133,15 +134,13 @@ impl CachedVectors {
     ) -> Option<Self> {
         let (row_count, step) =
             (row_group.num_rows() as usize, choose_segment_row_count(row_group));
-        let repeat_value = |row_count| {
-            CodedVector::repeat_integer(data_type.clone(), value, row_count).map(Vector::Coded)
-        };
+        let repeat_value = |row_count| PackedVector::repeat_integer(data_type, value, row_count);
         let vectors = [repeat_value(step)?, repeat_value((row_count - 1) % step + 1)?];
         Some(Self { vectors: Arc::new(vectors), memory_bytes: 0 })
     }
 
     /// Returns the vector of one of the row group's `segment_count` segments.
-    pub(crate) fn get_vector(&self, segment_index: usize, segment_count: usize) -> &Vector {
+    pub(crate) fn get_vector(&self, segment_index: usize, segment_count: usize) -> &PackedVector {
         &self.vectors[(segment_index + self.vectors.len()).saturating_sub(segment_count)]
     }
 }
@@ -149,7 +148,7 @@ impl CachedVectors {
 /// Retains the vectors of a column while it is decoded.
 #[derive(Default)]
 pub(crate) struct ColumnCollector {
-    vectors: Vec<Vector>,
+    vectors: Vec<PackedVector>,
     row_count: usize,
     memory_bytes: usize,
     /// It stays set if the limit rises again.
@@ -165,13 +164,15 @@ impl ColumnCollector {
         total_bytes: &mut usize,
         limit_bytes: usize,
     ) {
-        if self.has_exceeded_limit {
+        // A column that lacks a segment is never complete.
+        if self.has_exceeded_limit || limit_bytes == 0 {
             return;
         }
+        let vector = PackedVector::pack(vector);
         let vector_bytes = vector.measure_unshared_bytes(self.vectors.last());
         self.memory_bytes += vector_bytes;
         self.row_count += vector.get_row_count();
-        self.vectors.push(vector.clone());
+        self.vectors.push(vector);
         *total_bytes += vector_bytes;
         if *total_bytes > limit_bytes {
             *total_bytes -= self.memory_bytes;
@@ -195,6 +196,7 @@ impl Weighter<Key, Entry> for EntryWeighter {
     fn weight(&self, _: &Key, entry: &Entry) -> u64 {
         let content_bytes = match entry {
             Entry::Vectors(vectors) => vectors.memory_bytes,
+            Entry::Derived(vector) => vector.get_memory_bytes(),
             Entry::ValueIndex(index) => index.as_ref().map_or(0, |it| it.get_memory_bytes()),
             Entry::Footer(footer) => footer.memory_bytes,
             Entry::Chunk(chunk) => chunk.len(),
@@ -265,13 +267,11 @@ impl ScanCache {
         key: DerivedKey,
         compute: impl FnOnce() -> Result<Vector, E>,
     ) -> Result<Vector, E> {
-        if let Some(entry) = self.entries.get(&Key::Derived(key)) {
-            return Ok(entry.into_vectors().vectors[0].clone());
+        if let Some(Entry::Derived(vector)) = self.entries.get(&Key::Derived(key)) {
+            return Ok(Vector::clone(&vector));
         }
         let vector = compute()?;
-        let (vectors, memory_bytes) = ([vector.clone()].into(), vector.get_memory_bytes());
-        self.entries
-            .insert(Key::Derived(key), Entry::Vectors(CachedVectors { vectors, memory_bytes }));
+        self.entries.insert(Key::Derived(key), Entry::Derived(Arc::new(vector.clone())));
         Ok(vector)
     }
 

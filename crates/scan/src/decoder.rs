@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowSelector};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::RowGroupMetaData;
-use shoal_vector::{CodedVector, Codes, Selection, Values, Vector};
+use shoal_vector::{CodedVector, Codes, PackedVector, Selection, Values, Vector};
 
 use crate::cache::{CachedVectors, ColumnCollector};
 use crate::conversion::Converter;
@@ -201,7 +201,7 @@ impl RowGroupDecoder {
             .filter(|&row| live_rows.as_ref().is_none_or(|it| it.value(row as usize)));
         let rows = Codes::from(Vec::from_iter(rows));
         let columns = columns.iter().map(|column| column.take_rows(&rows));
-        let columns = columns.collect::<Result<_, _>>()?;
+        let columns = columns.collect::<Result<Vec<_>, _>>()?;
         let selection = Selection::new(rows.get_count());
         origin.indices = Some(rows);
         Ok(Segment::new(None, origin, columns, selection))
@@ -214,7 +214,7 @@ impl RowGroupDecoder {
         converter: &Converter,
         column_index: usize,
         row_count: usize,
-    ) -> Result<Vector> {
+    ) -> Result<PackedVector> {
         let ColumnDecoder { direct_reader, array_reader, collector } =
             match &mut self.readers[column_index] {
                 ColumnReader::Cached(cached) => {
@@ -265,7 +265,7 @@ impl RowGroupDecoder {
                 }
             }
         }
-        Ok(vector)
+        Ok(vector.into())
     }
 }
 

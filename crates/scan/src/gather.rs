@@ -5,7 +5,7 @@
 
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
-use shoal_vector::{Codes, GatherRun, Vector, has_integer_form};
+use shoal_vector::{Codes, GatherRun, PackedVector, Vector, has_integer_form};
 
 use crate::cache::CachedVectors;
 use crate::decoder::{MAX_SEGMENT_ROW_COUNT, choose_segment_row_count};
@@ -154,7 +154,7 @@ impl GatheredRows {
         Vector::gather_rows(&runs)
     }
 
-    fn get_vector(&self, run: &Run, column_index: usize) -> &Vector {
+    fn get_vector(&self, run: &Run, column_index: usize) -> &PackedVector {
         let Source { columns, segment_count, .. } = &self.sources[run.source_index];
         columns[column_index].get_vector(run.segment_index, *segment_count)
     }

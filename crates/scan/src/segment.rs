@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
 use arrow::error::ArrowError;
-use shoal_vector::{Codes, Selection, Vector};
+use shoal_vector::{Codes, PackedVector, Selection, Vector};
 
 use crate::ScanContext;
 use crate::cache::{ColumnKey, DerivedKey, RowGroupKey};
@@ -36,7 +36,8 @@ pub struct RowOrigin {
 
 #[derive(Clone)]
 enum Columns {
-    Vectors(RowOrigin, Vec<Vector>),
+    /// With the columns that have been unpacked so far.
+    Vectors(RowOrigin, Vec<(PackedVector, OnceLock<Vector>)>),
     /// With the columns that have been gathered so far.
     Gathered(GatheredRows, Vec<OnceLock<Vector>>),
 }
@@ -45,9 +46,10 @@ impl Segment {
     pub(crate) fn new(
         cache_key: Option<(RowGroupKey, usize)>,
         origin: RowOrigin,
-        columns: Vec<Vector>,
+        columns: Vec<impl Into<PackedVector>>,
         selection: Selection,
     ) -> Self {
+        let columns = columns.into_iter().map(|it| (it.into(), OnceLock::new())).collect();
         Self { cache_key, columns: Columns::Vectors(origin, columns), selection }
     }
 
@@ -67,19 +69,23 @@ impl Segment {
 
     /// Returns all rows of one of the scan's columns, selected or not.
     pub fn get_column(&self, column_index: usize) -> Result<&Vector, ArrowError> {
-        let (rows, column) = match &self.columns {
-            Columns::Vectors(_, vectors) => return Ok(&vectors[column_index]),
-            Columns::Gathered(rows, columns) => (rows, &columns[column_index]),
-        };
-        match column.get() {
-            Some(vector) => Ok(vector),
-            None => rows.gather_column(column_index).map(|vector| column.get_or_init(|| vector)),
+        match &self.columns {
+            Columns::Vectors(_, columns) => {
+                let (packed, cell) = &columns[column_index];
+                packed.as_vector().map_or_else(|| get_or_compute(cell, || packed.unpack()), Ok)
+            }
+            Columns::Gathered(rows, columns) => {
+                get_or_compute(&columns[column_index], || rows.gather_column(column_index))
+            }
         }
     }
 
     /// Returns the rows at `indices` of one of the scan's columns.
     pub fn take_column(&self, column_index: usize, indices: &Codes) -> Result<Vector, ArrowError> {
         match &self.columns {
+            Columns::Vectors(_, columns) if columns[column_index].1.get().is_none() => {
+                columns[column_index].0.take_rows(indices)
+            }
             Columns::Gathered(rows, columns)
                 if columns[column_index].get().is_none()
                     && indices.get_count() < rows.get_row_count() / 2 =>
@@ -118,4 +124,11 @@ impl Segment {
         let options = RecordBatchOptions::new().with_row_count(row_count);
         RecordBatch::try_new_with_options(schema.clone(), columns, &options)
     }
+}
+
+fn get_or_compute(
+    cell: &OnceLock<Vector>,
+    compute: impl FnOnce() -> Result<Vector, ArrowError>,
+) -> Result<&Vector, ArrowError> {
+    cell.get().map_or_else(|| compute().map(|vector| cell.get_or_init(|| vector)), Ok)
 }

@@ -169,7 +169,7 @@ pub fn encode_integer_keys(array: &dyn Array) -> Option<Vec<i64>> {
 /// The codes, the greatest of them, and their meaning.
 type Encoding = (Codes, u64, Values);
 
-fn encode_integers<T: Copy + Into<i64>>(
+pub(crate) fn encode_integers<T: Copy + Into<i64>>(
     values: &[T],
     validity: Option<&[bool]>,
 ) -> Option<Encoding> {
@@ -212,7 +212,7 @@ fn encode_numbers(numbers: &[i64], validity: &[bool]) -> Encoding {
 }
 
 /// Stands for NULL. Unlike `0.0`, it changes no sum, not even that of negative zeros.
-const NULL_FLOAT: f64 = -0.0;
+pub(crate) const NULL_FLOAT: f64 = -0.0;
 
 fn clear_nulls<T: Copy>(mut values: Vec<T>, validity: &[bool], zero: T) -> Vec<T> {
     update_pairs(&mut values, validity, |value, is_valid| {

@@ -3,12 +3,16 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StringViewArray, StringViewBuilder};
+use arrow::datatypes::DataType;
 use arrow::error::{ArrowError, Result};
 
-use crate::{Code, CodedVector, Codes, NULL_KEY, Values, Vector, with_codes};
+use crate::packed::{Packing, create_float_decoder};
+use crate::{
+    Code, CodedVector, Codes, NULL_KEY, PackedVector, Values, Vector, has_integer_form, with_codes,
+};
 
 /// A vector, and the indices of some of its rows.
-pub type GatherRun<'a> = (&'a Vector, &'a [u32]);
+pub type GatherRun<'a> = (&'a PackedVector, &'a [u32]);
 
 impl Vector {
     /// Returns the rows of all `runs`, whose vectors have one type. There must be at least one run.
@@ -17,15 +21,10 @@ impl Vector {
     pub fn gather_rows(runs: &[GatherRun]) -> Result<Self> {
         let first = runs.first().ok_or_else(|| ArrowError::ComputeError("no runs".into()))?.0;
         let row_count = runs.iter().map(|(_, rows)| rows.len()).sum();
-        let gathered = match first {
-            Self::Coded(first @ CodedVector { values: Values::Integers { .. }, .. }) => {
-                gather_integers(runs, row_count)
-                    .map(|keys| CodedVector::from_keys(first.data_type.clone(), &keys))
-                    .map(Self::Coded)
-            }
-            Self::Coded(CodedVector { values: Values::Floats(_), .. }) => {
-                gather_floats(runs, row_count).map(Self::Coded)
-            }
+        let gathered = match first.stored.as_coded().map(|it| &it.data_type) {
+            Some(DataType::Float64) => gather_floats(runs, row_count).map(Self::Coded),
+            Some(data_type) if has_integer_form(data_type) => gather_integers(runs, row_count)
+                .map(|keys| Self::Coded(CodedVector::from_keys(data_type.clone(), &keys))),
             _ => gather_strings(runs, row_count),
         };
         let take_rows = |&(vector, rows): &GatherRun| vector.take_rows(&rows.to_vec().into());
@@ -40,7 +39,7 @@ fn gather_integers(runs: &[GatherRun], row_count: usize) -> Option<Vec<i64>> {
     let mut keys = Vec::with_capacity(row_count);
     for &(vector, rows) in runs {
         let &CodedVector { values: Values::Integers { base }, ref codes, .. } =
-            vector.as_coded()?
+            vector.stored.as_coded()?
         else {
             return None;
         };
@@ -61,8 +60,16 @@ fn gather_integers(runs: &[GatherRun], row_count: usize) -> Option<Vec<i64>> {
 
 fn gather_floats(runs: &[GatherRun], row_count: usize) -> Option<CodedVector> {
     let (mut floats, mut codes) = (Vec::with_capacity(row_count), Vec::with_capacity(row_count));
-    for &(vector, rows) in runs {
-        let vector = vector.as_coded()?;
+    for &(PackedVector { stored, packing }, rows) in runs {
+        let vector = stored.as_coded()?;
+        if let &Packing::Floats(places) = packing {
+            let decode_code = create_float_decoder(vector, places);
+            for code in rows.iter().map(|&row| vector.codes.get_code(row as usize)) {
+                floats.push(decode_code(code));
+                codes.push(u8::from(code != 0));
+            }
+            continue;
+        }
         let Values::Floats(values) = &vector.values else { return None };
         floats.extend(rows.iter().map(|&row| values[row as usize]));
         match vector.has_nulls {
@@ -83,7 +90,7 @@ fn gather_strings(runs: &[GatherRun], row_count: usize) -> Option<Vector> {
     // The index in `strings` of each entry of `dictionary`.
     let (mut index_by_code, mut has_plain_rows) = (Vec::<Option<u32>>::new(), false);
     for &(vector, rows) in runs {
-        let (entries, codes) = match vector {
+        let (entries, codes) = match &vector.stored {
             Vector::Coded(CodedVector {
                 values: Values::Strings(entries),
                 codes,
@@ -92,9 +99,16 @@ fn gather_strings(runs: &[GatherRun], row_count: usize) -> Option<Vector> {
             }) if data_type == entries.data_type() => (entries, codes),
             Vector::Coded(_) => return None,
             Vector::Plain(array) => {
-                let array = array.as_string_view_opt()?;
+                let packed = (vector.packing == Packing::Strings).then(|| array.as_string::<i32>());
+                if packed.is_none() && *array.data_type() != DataType::Utf8View {
+                    return None;
+                }
                 for row in rows.iter().map(|&row| row as usize) {
-                    strings.append_option(array.is_valid(row).then(|| array.value(row)));
+                    let string = match packed {
+                        Some(packed) => packed.value(row),
+                        None => array.as_string_view().value(row),
+                    };
+                    strings.append_option(array.is_valid(row).then_some(string));
                     indices.push(string_count);
                     string_count += 1;
                 }

@@ -12,6 +12,7 @@ mod encode;
 mod gather;
 mod key_table;
 pub mod loops;
+mod packed;
 mod selection;
 mod serialization;
 #[cfg(test)]
@@ -31,6 +32,7 @@ pub use crate::decode::{create_integer_array, decode_integer_keys, has_integer_f
 pub use crate::encode::encode_integer_keys;
 pub use crate::gather::GatherRun;
 pub use crate::key_table::{KeyTable, NULL_KEY, hash_word};
+pub use crate::packed::PackedVector;
 pub use crate::selection::Selection;
 pub use crate::serialization::{FORMAT_VERSION, read_vectors, write_vectors};
 pub use crate::value_index::{ValueIndex, list_search_keys};

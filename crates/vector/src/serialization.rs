@@ -9,10 +9,11 @@ use arrow::array::{Array, ArrayData, ArrayRef, AsArray, GenericByteViewArray, ma
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::{ArrowNativeType, ByteViewType, DataType};
 
-use crate::{CodedVector, Codes, Values, Vector, with_codes};
+use crate::packed::Packing;
+use crate::{CodedVector, Codes, PackedVector, Values, Vector, with_codes};
 
 /// Increase it whenever the bytes of a vector, their meaning, or the rows of a segment change.
-pub const FORMAT_VERSION: u64 = 2;
+pub const FORMAT_VERSION: u64 = 3;
 
 const PLAIN_TAG: u64 = 0;
 const INTEGERS_TAG: u64 = 1;
@@ -20,22 +21,38 @@ const STRINGS_TAG: u64 = 2;
 const FLOATS_TAG: u64 = 3;
 /// The dictionary of the previous vector.
 const SAME_STRINGS_TAG: u64 = 4;
+const CONSTANT_TAG: u64 = 5;
+const PACKED_STRINGS_TAG: u64 = 6;
+const PACKED_FLOATS_TAG: u64 = 7;
 
 /// Appends the consecutive `vectors` of one column to `output`.
-pub fn write_vectors(vectors: &[Vector], output: &mut Vec<u8>) {
+pub fn write_vectors(vectors: &[PackedVector], output: &mut Vec<u8>) {
     let (mut writer, mut dictionary) = (Writer(output), None);
-    for vector in vectors {
-        let CodedVector { codes, has_nulls, max_code, values, .. } = match vector {
+    for PackedVector { stored, packing } in vectors {
+        let CodedVector { codes, has_nulls, max_code, values, .. } = match stored {
             Vector::Coded(vector) => vector,
             Vector::Plain(array) => {
-                writer.write_number(PLAIN_TAG).write_array(array);
+                let tag = if *packing == Packing::Strings { PACKED_STRINGS_TAG } else { PLAIN_TAG };
+                writer.write_number(tag).write_array(array);
                 continue;
             }
         };
         match values {
-            &Values::Integers { base } => {
-                writer.write_number(INTEGERS_TAG).write_number(base as u64)
+            &Values::Integers { base } => match *packing {
+                Packing::Constant => {
+                    let row_count = codes.get_count() as u64;
+                    writer
+                        .write_number(CONSTANT_TAG)
+                        .write_number(base as u64)
+                        .write_number(row_count);
+                    continue;
+                }
+                Packing::Floats(places) => {
+                    writer.write_number(PACKED_FLOATS_TAG).write_number(places.into())
+                }
+                _ => writer.write_number(INTEGERS_TAG),
             }
+            .write_number(base as u64),
             Values::Floats(floats) => writer.write_number(FLOATS_TAG).write_bytes(floats.inner()),
             Values::Numbers(_) => {
                 unreachable!("only group keys have this form, and no column does")
@@ -54,13 +71,33 @@ pub fn write_vectors(vectors: &[Vector], output: &mut Vec<u8>) {
 
 /// Returns the vectors of a column of `data_type` from the output of [`write_vectors`], or `None`
 /// if `input` does not have its structure.
-pub fn read_vectors(input: &[u8], data_type: &DataType) -> Option<Vec<Vector>> {
+pub fn read_vectors(input: &[u8], data_type: &DataType) -> Option<Vec<PackedVector>> {
     let (mut reader, mut dictionary, mut vectors) = (Reader(input), None, Vec::new());
     while !reader.0.is_empty() {
+        let mut packing = Packing::None;
         let values = match reader.read_number()? {
             PLAIN_TAG => {
-                vectors.push(Vector::Plain(reader.read_array(data_type)?));
+                vectors.push(Vector::Plain(reader.read_array(data_type)?).into());
                 continue;
+            }
+            PACKED_STRINGS_TAG => {
+                let stored = Vector::Plain(reader.read_array(&DataType::Utf8)?);
+                vectors.push(PackedVector { stored, packing: Packing::Strings });
+                continue;
+            }
+            CONSTANT_TAG => {
+                let (value, row_count) =
+                    (reader.read_number()?.wrapping_add(1), reader.read_number()?);
+                vectors.push(PackedVector::repeat_integer(
+                    data_type,
+                    value as i64,
+                    row_count as usize,
+                )?);
+                continue;
+            }
+            PACKED_FLOATS_TAG => {
+                packing = Packing::Floats(reader.read_number()? as u8);
+                Values::Integers { base: reader.read_number()? as i64 }
             }
             INTEGERS_TAG => Values::Integers { base: reader.read_number()? as i64 },
             FLOATS_TAG => Values::Floats(reader.read_values(f64::from_ne_bytes)?),
@@ -73,7 +110,8 @@ pub fn read_vectors(input: &[u8], data_type: &DataType) -> Option<Vec<Vector>> {
         };
         let (has_nulls, max_code) = (reader.read_number()? != 0, reader.read_number()?);
         let (data_type, codes) = (data_type.clone(), reader.read_codes()?);
-        vectors.push(Vector::Coded(CodedVector { data_type, codes, has_nulls, max_code, values }));
+        let stored = Vector::Coded(CodedVector { data_type, codes, has_nulls, max_code, values });
+        vectors.push(PackedVector { stored, packing });
     }
     Some(vectors)
 }

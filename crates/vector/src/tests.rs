@@ -1,13 +1,15 @@
 use std::sync::Arc;
 
 use arrow::array::*;
-use arrow::compute::{cast, take};
+use arrow::compute::{cast, concat, take};
 use arrow::datatypes::{DataType, Int64Type, TimeUnit};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::{CodedVector, Codes, Selection, Values, Vector, read_vectors, write_vectors};
+use crate::{
+    CodedVector, Codes, PackedVector, Selection, Values, Vector, read_vectors, write_vectors,
+};
 
 /// Returns pools of values whose ranges lie on both sides of each code width.
 fn create_integer_pools() -> Vec<Vec<Option<i64>>> {
@@ -38,6 +40,9 @@ fn decodes_slices_and_rows_of_every_type_unchanged() {
         Arc::new(BooleanArray::from(vec![Some(true), Some(false), None])),
         Arc::new(BooleanArray::from(vec![true])),
         Arc::new(Float64Array::from(vec![Some(-0.0), Some(f64::NAN), Some(1.5), None])),
+        Arc::new(Float64Array::from(vec![Some(-0.0), Some(0.0), Some(-0.07), Some(8818.7), None])),
+        Arc::new(Float64Array::from(vec![2147483647.0, -2147483647.0])),
+        Arc::new(Float64Array::from(vec![1.0, 2147483648.0, f64::INFINITY, 0.1 + 0.2])),
         Arc::new(Float32Array::from(vec![Some(2.5), None])),
         Arc::new(Int64Array::from(vec![i64::MIN, 0])),
         Arc::new(Decimal128Array::from(vec![Some(1 << 64), Some(-1), None])),
@@ -47,7 +52,7 @@ fn decodes_slices_and_rows_of_every_type_unchanged() {
     ];
     let lists = [Some(vec![Some(1), None]), None, Some(vec![])];
     let lists: ArrayRef = Arc::new(ListArray::from_iter_primitive::<Int64Type, _, _>(lists));
-    let fields = vec![("a", lists.clone()), ("b", pools[0].clone()), ("c", pools[6].slice(2, 3))];
+    let fields = vec![("a", lists.clone()), ("b", pools[0].clone()), ("c", pools[9].slice(2, 3))];
     pools.extend([lists, Arc::new(StructArray::try_from(fields).unwrap())]);
     let zoned = DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()));
     for pool in create_integer_pools() {
@@ -71,23 +76,42 @@ fn decodes_slices_and_rows_of_every_type_unchanged() {
             {
                 assert_eq!(&vector.to_array().unwrap(), &array);
                 let mut bytes = Vec::new();
-                write_vectors(&[vector.clone(), vector.clone()], &mut bytes);
+                let packed = PackedVector::pack(&vector);
+                write_vectors(&[vector.clone().into(), packed.clone()], &mut bytes);
                 let copies = read_vectors(&bytes, array.data_type()).unwrap();
                 assert!(
                     copies
                         .iter()
-                        .map(|copy| copy.to_array().unwrap())
+                        .map(|copy| copy.unpack().unwrap().to_array().unwrap())
                         .eq([array.clone(), array.clone()])
                 );
                 assert!(read_vectors(&bytes[..bytes.len() - 1], array.data_type()).is_none());
                 let rows = vector.take_rows(&indices.clone().into()).unwrap();
                 assert_eq!(&rows.to_array().unwrap(), &expected);
+                let rows = packed.take_rows(&indices.clone().into()).unwrap();
+                assert_eq!(&rows.to_array().unwrap(), &expected);
+                let rows =
+                    Vector::gather_rows(&[(&packed, &indices), (&copies[0], &indices)]).unwrap();
+                assert_eq!(&rows.to_array().unwrap(), &concat(&[&expected, &expected]).unwrap());
                 let Some(coded) = vector.as_coded() else { continue };
                 let Some(domain) = coded.list_domain(300) else { continue };
                 assert_eq!(&domain.take_rows(&coded.codes).unwrap().to_array().unwrap(), &array);
             }
         }
     }
+}
+
+#[test]
+fn packs_decimal_floats_distinct_strings_and_constants() {
+    let rows = || 0..10_000;
+    let measure_row = |array: ArrayRef| {
+        PackedVector::pack(&Vector::from_array(&array)).measure_unshared_bytes(None) / array.len()
+    };
+    let floats = rows().map(|row| (row % 3 == 0).then_some(f64::from(row - 5000) / 100.0));
+    assert_eq!(measure_row(Arc::new(Float64Array::from_iter(floats))), 2);
+    let strings = rows().map(|row| format!("{row:20}"));
+    assert_eq!(measure_row(Arc::new(StringViewArray::from_iter_values(strings))), 24);
+    assert_eq!(measure_row(Arc::new(Date32Array::from_iter_values(rows().map(|_| 7)))), 0);
 }
 
 #[test]

@@ -11,8 +11,10 @@ use arrow::datatypes::DataType;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::loops::map_values;
+use crate::packed::Packing;
 use crate::{
-    Code, CodedVector, NULL_KEY, Values, Vector, encode_integer_keys, hash_word, with_codes,
+    Code, CodedVector, NULL_KEY, PackedVector, Values, Vector, encode_integer_keys, hash_word,
+    with_codes,
 };
 
 /// The directory has a bucket for at least `1 << ROWS_PER_BUCKET_BITS` rows.
@@ -45,7 +47,11 @@ impl ValueIndex {
 
     /// Indexes the consecutive `vectors` of a column. Returns `None` if a value has no search key,
     /// or if there are too many rows or too few distinct values.
-    pub fn build(vectors: &[Vector]) -> Option<Self> {
+    pub fn build(vectors: &[PackedVector]) -> Option<Self> {
+        if vectors.iter().any(|vector| matches!(vector.packing, Packing::Floats(_))) {
+            return None;
+        }
+        let vectors = &Vec::from_iter(vectors.iter().map(|vector| vector.stored.clone()));
         let row_count: usize = vectors.iter().map(Vector::get_row_count).sum();
         let min_distinct_count = MIN_DISTINCT_COUNT.min(row_count / 2);
         let has_few_codes = |vector: &Vector| {
@@ -193,6 +199,7 @@ pub fn list_search_keys(array: &dyn Array) -> Option<Vec<i64>> {
     }
     match array.data_type() {
         DataType::Utf8View => hash_values(array.as_string_view().iter()),
+        DataType::Utf8 => hash_values(array.as_string::<i32>().iter()),
         DataType::BinaryView => hash_values(array.as_binary_view().iter()),
         DataType::FixedSizeBinary(_) => hash_values(array.as_fixed_size_binary().iter()),
         _ => encode_integer_keys(array),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::{Array, BooleanArray, BooleanBufferBuilder};
 use arrow::datatypes::Fields;
 use arrow::error::ArrowError;
-use shoal_vector::Vector;
+use shoal_vector::PackedVector;
 
 use super::decoded::{DataRows, DecodedDeletes, SharedDeletes};
 use super::ids::DeletesId;
@@ -75,7 +75,7 @@ impl RowFilter {
         segment_index: usize,
         positions: Range<u64>,
         key_fields: &Fields,
-        keys: &[Vector],
+        keys: &[PackedVector],
     ) -> Result<LiveRows, ArrowError> {
         let known = self.get_known_rows(segment_index);
         if self.is_known() {
@@ -83,7 +83,7 @@ impl RowFilter {
         }
         let row_count = (positions.end - positions.start) as usize;
         let mut is_live = copy_live_rows(known, row_count);
-        let keys = keys.iter().map(Vector::to_array).collect::<Result<_, _>>()?;
+        let keys = keys.iter().map(|key| key.unpack()?.to_array()).collect::<Result<_, _>>()?;
         let rows = DataRows { url: &self.url, positions, key_fields, keys };
         for (deletes, first_file_index) in self.list_deletes() {
             deletes.clear_deleted_rows(first_file_index, &rows, &mut is_live)?;

@@ -95,7 +95,9 @@ impl LogIndex {
         let start = record.offset as usize % BLOCK_BYTES;
         let end = start + record.length as usize;
         let block_bytes = end.next_multiple_of(BLOCK_BYTES);
-        buffer.resize(buffer.len().max(block_bytes + BLOCK_BYTES), 0);
+        if buffer.len() < block_bytes + BLOCK_BYTES {
+            *buffer = vec![0; block_bytes + BLOCK_BYTES];
+        }
         let padding = buffer.as_ptr().align_offset(BLOCK_BYTES);
         let blocks = &mut buffer[padding..padding + block_bytes];
         let file =

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use arrow::datatypes::{DataType, FieldRef};
 use futures::future::join_all;
-use shoal_vector::{FORMAT_VERSION, Vector, read_vectors, write_vectors};
+use shoal_vector::{FORMAT_VERSION, PackedVector, read_vectors, write_vectors};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{oneshot, watch};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
@@ -33,6 +33,12 @@ const JOB_BYTES: u64 = 2 << 20;
 const MAX_WRITER_WAIT: Duration = Duration::from_millis(100);
 /// A stalled disk delays a scan by this much. The scan then reads from the store.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A full memory cache admits one in this many columns from the disk. Otherwise a cycle of scans would
+/// evict each entry before its next use, and with them derived columns and indexes, which cost more.
+const ADMISSION_INTERVAL: u32 = 13;
+/// A reader keeps a buffer that holds a million 32-bit codes.
+const MAX_IDLE_BUFFER_BYTES: usize = 5 << 20;
 
 thread_local! {
     static READ_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
@@ -53,6 +59,8 @@ struct Shared {
     eviction_horizon: AtomicU32,
     /// The reads that have exceeded [`READ_TIMEOUT`] and are still running.
     late_read_count: AtomicU32,
+    /// The columns that were read while the memory cache was full.
+    restored_count: AtomicU32,
 }
 
 enum Command {
@@ -89,6 +97,7 @@ impl DiskCache {
             queued_bytes: watch::Sender::new(0),
             eviction_horizon: log.find_eviction_horizon().into(),
             late_read_count: AtomicU32::new(0),
+            restored_count: AtomicU32::new(0),
         });
         let ((commands, receiver), writer_state) = (mpsc::channel(), shared.clone());
         let writer = thread::Builder::new()
@@ -214,6 +223,10 @@ impl DiskCache {
         Some(encoded)
     }
 
+    fn should_admit_column(&self) -> bool {
+        self.shared.restored_count.fetch_add(1, Relaxed).is_multiple_of(ADMISSION_INTERVAL)
+    }
+
     /// Gives `row_groups` those of their missing columns that are on disk.
     pub(crate) async fn load_columns(
         &self,
@@ -258,14 +271,16 @@ impl DiskCache {
             let row_group = &mut row_groups[row_group_index];
             let row_counts = list_segment_row_counts(row_group.get_metadata());
             let hit = hit.filter(|(column, _)| {
-                column.vectors.iter().map(Vector::get_row_count).eq(row_counts)
+                column.vectors.iter().map(PackedVector::get_row_count).eq(row_counts)
             });
             context.counters.record_disk_lookup(hit.is_some());
             let Some((column, is_near_eviction)) = hit else { continue };
             if is_near_eviction {
                 self.insert_column(context, key, &column);
             }
-            context.cache.insert_column(key, column.clone());
+            if context.cache.has_free_memory() || self.should_admit_column() {
+                context.cache.insert_column(key, column.clone());
+            }
             row_group.restored_bytes += column.memory_bytes as u64;
             row_group.cached_columns[column_index] = Some(column);
         }
@@ -289,7 +304,7 @@ impl Shared {
             let hit = self.index.read_entry(key, buffer).and_then(|(value, file_number)| {
                 Some((decode(value)?, file_number < self.eviction_horizon.load(Relaxed)))
             });
-            if buffer.capacity() as u64 > 2 * JOB_BYTES {
+            if buffer.capacity() > MAX_IDLE_BUFFER_BYTES {
                 *buffer = Vec::new();
             }
             hit
@@ -299,7 +314,7 @@ impl Shared {
     fn read_column(&self, key: ColumnKey, data_type: &DataType) -> Hit<CachedVectors> {
         self.read_value(hash_column_key(key), |bytes| {
             let vectors = read_vectors(bytes, data_type)?;
-            let memory_bytes = vectors.iter().map(Vector::get_memory_bytes).sum();
+            let memory_bytes = vectors.iter().map(|it| it.measure_unshared_bytes(None)).sum();
             Some(CachedVectors { vectors: vectors.into(), memory_bytes })
         })
     }

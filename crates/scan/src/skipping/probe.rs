@@ -122,7 +122,7 @@ async fn find_matching_segments(
 
 /// Returns `row_group`, as the first split, with NULL for the columns that the filter does not read.
 fn omit_other_columns(scan: &SharedScan, row_group: &SelectedRowGroup) -> SelectedRowGroup {
-    let create_nulls = |row_count| Vector::Plain(Arc::new(NullArray::new(row_count)));
+    let create_nulls = |row_count| Vector::Plain(Arc::new(NullArray::new(row_count))).into();
     let vectors = list_segment_row_counts(row_group.get_metadata()).map(create_nulls).collect();
     let mut cached_columns =
         vec![Some(CachedVectors { vectors, memory_bytes: 0 }); row_group.cached_columns.len()];
