@@ -51,6 +51,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One estimate for admission, order and relocation](scheduling-policy.md)
 - [Second homes](second-homes.md)
 - [Moving rows between stages](shuffle.md)
+- [Codes from the scan to the result](coded-operators.md)
 - [Hot keys](skew.md)
 - [Splitting a plan into stages](stage-splitting.md)
 - [The S3 stand-in's storage and fault model](store-stand-in.md)

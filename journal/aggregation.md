@@ -98,6 +98,6 @@ hardly grow, because a scan task is not divided. The number of outputs does, mos
 
 ## What remains
 
-Shuffled rows are wide Arrow columns everywhere but on the wire, and are copied about six times. The latest
-row for each key is still sorted. `string_agg(DISTINCT …)` takes 2.6 times DuckDB's time, and a routed
+[Later work](coded-operators.md) keeps shuffled rows in codes, and no longer sorts for the latest
+row of each key. `string_agg(DISTINCT …)` takes 2.6 times DuckDB's time, and a routed
 percentile 2.3 to 2.9 times. An aggregate over `UNION ALL` is not fused.

@@ -239,12 +239,13 @@ fn interpolate_percentiles(arguments: &Arguments) -> Result<ArrayRef> {
     let decode = |rank: &i64| f64::from_bits(invert_negative(rank ^ direction) as u64);
     let results: Float64Array = map_percentiles(arguments, |_, list, fraction| {
         let floats = list.as_primitive::<Float64Type>();
-        let mut ranks: Vec<_> = match floats.nulls() {
-            Some(nulls) => nulls.valid_indices().map(|index| encode(floats.value(index))).collect(),
-            None => floats.values().iter().copied().map(encode).collect(),
-        };
-        let position = fraction * (ranks.len() - 1) as f64;
-        let (_, lower, rest) = ranks.select_nth_unstable(position as usize);
+        let valid_values = floats
+            .nulls()
+            .map(|nulls| Vec::from_iter(nulls.valid_indices().map(|index| floats.value(index))));
+        let values = valid_values.as_deref().unwrap_or(floats.values());
+        let position = fraction * (values.len() - 1) as f64;
+        let (mut ranks, index) = narrow_selection(values, position as usize, encode);
+        let (_, lower, rest) = ranks.select_nth_unstable(index);
         let lower = decode(lower);
         Ok(match rest.iter().min().map(decode) {
             Some(upper) if position.fract() > 0.0 => lower + position.fract() * (upper - lower),
@@ -252,6 +253,40 @@ fn interpolate_percentiles(arguments: &Arguments) -> Result<ArrayRef> {
         })
     })?;
     Ok(Arc::new(results))
+}
+
+/// Returns the keys of some of `values`, among them the one at `index` in sorted order and the next one,
+/// and the index of the former among those. A sample gives the bounds (Floyd and Rivest, 1975).
+fn narrow_selection(
+    values: &[f64],
+    index: usize,
+    encode: impl Fn(f64) -> i64,
+) -> (Vec<i64>, usize) {
+    const SAMPLE_COUNT: usize = 512;
+    /// Three standard deviations of the rank of the median in the sample.
+    const MARGIN: usize = 34;
+    const CHUNK_LENGTH: usize = 1024;
+    let stride = values.len() / SAMPLE_COUNT;
+    if stride >= 8 {
+        let mut sample = Vec::from_iter(values.iter().step_by(stride).map(|&value| encode(value)));
+        sample.sort_unstable();
+        let first = (index / stride).checked_sub(MARGIN).map_or(i64::MIN, |it| sample[it]);
+        let last = sample.get(index / stride + MARGIN).copied().unwrap_or(i64::MAX);
+        let (mut keys, mut lesser_count, mut buffer) = (Vec::new(), 0, [0; CHUNK_LENGTH]);
+        for chunk in values.chunks(CHUNK_LENGTH) {
+            let mut kept_count = 0;
+            for key in chunk.iter().map(|&value| encode(value)) {
+                buffer[kept_count % CHUNK_LENGTH] = key;
+                kept_count += usize::from(key.wrapping_sub(first) as u64 <= last.abs_diff(first));
+                lesser_count += usize::from(key < first);
+            }
+            keys.extend_from_slice(&buffer[..kept_count]);
+        }
+        if lesser_count <= index && values.len().min(index + 2) <= lesser_count + keys.len() {
+            return (keys, index - lesser_count);
+        }
+    }
+    (values.iter().map(|&value| encode(value)).collect(), index)
 }
 
 fn interpolate_intervals(arguments: &Arguments) -> Result<ArrayRef> {

@@ -10,6 +10,8 @@
 //! 3. For each segment, `rows` applies the filters and the joins (`join`). Then either `groups`
 //!    gives each row its group and `accumulators` adds it, or `top_rows` keeps the best rows.
 //!
+//! `steps` has the operators for the stages that read such a stage's output.
+//!
 //! **It is only ever a shortcut.** It emits nothing until it has read all its input, and any error
 //! means that the caller must run the original plan instead. Unsupported plans, unusual data and
 //! errors that the query itself should report all take that one route.
@@ -25,6 +27,7 @@ mod output_rows;
 mod pipeline;
 mod program;
 mod rows;
+mod steps;
 mod top_rows;
 
 use std::pin::pin;
@@ -37,6 +40,7 @@ use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::{Stream, TryStreamExt};
 use shoal_scan::{ScanContext, Segment, TableScanExec};
+use shoal_vector::VectorBatch;
 
 pub use crate::accumulators::{create_groups_accumulator, create_list_accumulator};
 pub use crate::group_index::GroupIndex;
@@ -46,6 +50,7 @@ pub use crate::join::{BatchJoin, JoinTable, is_indexed_build};
 use crate::output_rows::OutputRows;
 use crate::program::{Operand, Program, Root};
 use crate::rows::Rows;
+pub use crate::steps::{PositionalFunction, VectorStep};
 use crate::top_rows::TopRows;
 
 /// Two equivalent plans of a build side, with their leaves loaded.
@@ -112,7 +117,7 @@ impl FusedPipeline {
         match root {
             Root::Aggregation(aggregation) => {
                 self.fill_sink(
-                    GroupingSets::new(aggregation, schema),
+                    GroupingSets::new(aggregation, schema, reservation.new_empty()),
                     reader,
                     segments,
                     reservation,
@@ -128,11 +133,36 @@ impl FusedPipeline {
                 )
                 .await
             }
-            Root::Rows(columns) => {
-                self.fill_sink(OutputRows::new(columns, schema), reader, segments, reservation)
-                    .await
+            Root::Rows(_) => {
+                let mut batches = Vec::new();
+                let collect_rows = |rows: VectorBatch| {
+                    let batch = rows.to_batch()?;
+                    reservation.try_grow(batch.get_array_memory_size())?;
+                    batches.push(batch);
+                    Ok(())
+                };
+                self.stream_rows(context, scan, segments, reservation, collect_rows).await?;
+                Ok(batches)
             }
         }
+    }
+
+    /// Like [`Self::run`], for a plan that only filters, joins and projects. It passes the output to
+    /// `consume` as it is computed. After an error, the caller must discard those rows.
+    pub async fn stream_rows(
+        &self,
+        context: &Arc<ScanContext>,
+        scan: &TableScanExec,
+        segments: impl Stream<Item = Result<Segment>>,
+        reservation: &MemoryReservation,
+        consume: impl FnMut(VectorBatch) -> Result<()>,
+    ) -> Result<()> {
+        let Program { root: Root::Rows(columns), schema, joins, .. } = &self.program else {
+            return Err(create_fallback_error("the root reduces its rows"));
+        };
+        let reader = IndexReader::new(joins, context, scan, reservation.new_empty());
+        let sink = OutputRows { columns, schema, consume };
+        self.fill_sink(sink, reader, segments, &reservation.new_empty()).await.map(drop)
     }
 
     async fn fill_sink(

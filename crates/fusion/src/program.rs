@@ -13,6 +13,7 @@ use datafusion::physical_expr::expressions::{CaseExpr, Column, Literal, is_not_n
 use datafusion::physical_expr::{LexOrdering, PhysicalExprRef};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
+use datafusion::physical_plan::empty::EmptyExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use itertools::Itertools;
 use shoal_scan::{RowExpression, SegmentExpression, SegmentFilter};
@@ -20,7 +21,7 @@ use shoal_vector::{Vector, has_integer_form};
 
 use crate::join::{IndexedJoin, JoinTable, TableSpec};
 use crate::pipeline::{JoinParts, Pipeline, create_columns, substitute_columns};
-use crate::{BuildSide, create_fallback_error};
+use crate::{BuildSide, VectorStep, create_fallback_error};
 
 /// Sorting more rows would take long without yielding.
 const MAX_LIMIT: usize = 16 << 10;
@@ -52,6 +53,8 @@ pub(crate) struct Aggregation {
     pub(crate) state_fields: Vec<FieldRef>,
     /// The states of no rows, if the grouping set `()` needs a row even then.
     pub(crate) empty_total: Option<Vec<ArrayRef>>,
+    /// If there are several sets, it merges output rows that have the same keys.
+    pub(crate) merge: Option<Box<VectorStep>>,
 }
 
 pub(crate) struct Ranking {
@@ -122,7 +125,8 @@ pub(crate) enum NativeFunction {
 
 impl Program {
     pub(crate) fn compile(plan: &Arc<dyn ExecutionPlan>) -> Result<Self> {
-        let [input] = plan.children()[..] else {
+        let is_reducing = plan.is::<AggregateExec>() || plan.is::<SortExec>();
+        let (&[input], true) = (&plan.children()[..], is_reducing) else {
             let columns = create_columns(0..plan.schema().fields().len());
             return Self::compile_pipeline(&Pipeline::flatten(plan)?, plan.schema(), |compiler| {
                 compiler.compile_operands(&columns).map(Root::Rows)
@@ -206,6 +210,11 @@ impl<R> Program<R> {
 }
 
 impl Aggregation {
+    /// Returns whether each aggregate has one state, which is an integer.
+    pub(crate) fn has_integer_states(&self) -> bool {
+        self.is_native() && self.state_fields.iter().all(|it| has_integer_form(it.data_type()))
+    }
+
     /// Returns whether no aggregate needs one of DataFusion's accumulators.
     pub(crate) fn is_native(&self) -> bool {
         !self.aggregates.iter().any(|aggregate| matches!(aggregate, Aggregate::General { .. }))
@@ -274,7 +283,27 @@ impl Compiler<'_> {
             .try_collect()?;
         let state_fields =
             aggregate.schema().fields()[keys.len() + usize::from(has_grouping_id)..].to_vec();
-        Ok(Aggregation { keys, sets, has_grouping_id, aggregates, state_fields, empty_total })
+        let compile_merge = || {
+            let merge = AggregateExec::try_new(
+                AggregateMode::PartialReduce,
+                group_by.as_final(),
+                functions.to_vec(),
+                vec![None; functions.len()],
+                Arc::new(EmptyExec::new(aggregate.schema())),
+                aggregate.input_schema(),
+            );
+            VectorStep::compile(&(Arc::new(merge.ok()?) as _)).ok().map(Box::new)
+        };
+        let merge = (sets.len() > 1).then(compile_merge).flatten();
+        Ok(Aggregation {
+            keys,
+            sets,
+            has_grouping_id,
+            aggregates,
+            state_fields,
+            empty_total,
+            merge,
+        })
     }
 
     fn compile_aggregate(

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
 use arrow::buffer::ScalarBuffer;
 use arrow::compute::{SortOptions, concat_batches};
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Decimal256Type, SchemaRef, i256};
 use datafusion::common::Result;
 use datafusion::physical_plan::sorts::sort::sort_batch;
+use shoal_functions::decimals::NUMERIC;
 use shoal_scan::SortBound;
 use shoal_vector::loops::{map_values, update_pairs};
 use shoal_vector::{Code, Codes, Values, Vector, with_codes};
@@ -135,14 +136,22 @@ fn compact_strings(batch: RecordBatch) -> Result<RecordBatch> {
 }
 
 /// Returns a number for each key, such that no key has a higher one than a key that follows it.
-fn compute_ranks(
+pub(crate) fn compute_ranks(
     keys: &Vector,
     SortOptions { descending, nulls_first }: SortOptions,
 ) -> Result<Vec<u64>> {
-    let Some(keys) = keys.as_coded() else {
-        return Err(create_fallback_error("a sort key has no coded form"));
-    };
     let direction = if descending { u64::MAX } else { 0 };
+    let null_rank = if nulls_first { 0 } else { u64::MAX };
+    let keys = match keys {
+        Vector::Coded(keys) => keys,
+        // The leading bits of a `numeric` are its exponent and its first digits.
+        Vector::Plain(keys) if *keys.data_type() == NUMERIC => {
+            let rank_key = |key: i256| (key.to_parts().1 >> 64) as u64 ^ SIGN_BIT ^ direction;
+            let keys = keys.as_primitive::<Decimal256Type>().iter();
+            return Ok(keys.map(|key| key.map_or(null_rank, rank_key)).collect());
+        }
+        Vector::Plain(_) => return Err(create_fallback_error("a sort key has no coded form")),
+    };
     let mut ranks = match &keys.values {
         &Values::Integers { base } => with_codes!(&keys.codes, |codes| {
             map_values(codes, move |code| {
@@ -159,7 +168,6 @@ fn compute_ranks(
         }
     };
     if keys.has_nulls {
-        let null_rank = if nulls_first { 0 } else { u64::MAX };
         with_codes!(&keys.codes, |codes| update_pairs(&mut ranks, codes, move |rank, code| {
             *rank = if code == 0 { null_rank } else { *rank };
         }));

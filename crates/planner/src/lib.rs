@@ -41,14 +41,14 @@ pub use hash::assign_buckets;
 pub use operators::write::{WriteOperator, WritePhase, WriteRunner};
 pub use operators::{
     BatchStream, Exchange, OperatorExec, RowSource, StreamOperator, cast_batch, compact_batch,
-    is_full_sort, map_columns, measure_batch, measure_column, replace_full_sort,
-    specialize_operators,
+    compact_column, compile_vector_step, get_first_rows_input, is_full_sort, map_columns,
+    measure_batch, measure_column, replace_full_sort, specialize_operators,
 };
 pub use ordering::{has_order, hide_untrusted_claims};
 pub use reuse::{CacheableScan, IndexedResults, ReusedResults};
 pub use scan_size::check_scan_size;
 pub use skew::{HotKeyCounters, Percentile, SelectPercentiles};
-pub use split::{PercentileReaders, ScanFilter, get_builtin, list_columns};
+pub use split::{OrderStatistic, PercentileReaders, ScanFilter, get_builtin, list_columns};
 pub use stages::StagedPlan;
 
 /// A shared plan node.

@@ -1,6 +1,6 @@
 //! Evaluates DataFusion's expressions on vectors.
 //!
-//! No function is written twice. Speed comes from calling DataFusion on fewer rows, once for each
+//! No function is written twice, apart from the operators of `integer_expression`. Speed comes from calling DataFusion on fewer rows, once for each
 //! distinct value of a column, or not at all, because the result for a segment is cached.
 
 use std::sync::Arc;
@@ -17,10 +17,12 @@ use datafusion::physical_expr::{PhysicalExprRef, ScalarFunctionExpr};
 use datafusion_proto::physical_plan::DefaultPhysicalExtensionCodec;
 use datafusion_proto::physical_plan::to_proto::serialize_physical_expr;
 use prost::Message;
+use shoal_core::TestSwitch;
 use shoal_functions::monotonicity::Disorder;
 use shoal_vector::{Codes, Vector};
 
 use crate::cache::compute_hash;
+use crate::integer_expression::{evaluate_integers, has_integer_nodes};
 use crate::step_function::{evaluate_steps, find_step_disorder};
 use crate::{ScanContext, ScanSpec, Segment};
 
@@ -43,6 +45,7 @@ pub struct RowExpression {
     input_indices: Vec<usize>,
     /// It is `None` unless the expression is a step function.
     step_disorder: Option<Disorder>,
+    has_integer_nodes: bool,
 }
 
 impl RowExpression {
@@ -66,7 +69,9 @@ impl RowExpression {
         let schema =
             Arc::new(Schema::new(input_indices.iter().map(create_field).collect::<Vec<_>>()));
         let step_disorder = find_step_disorder(&renumbered.data, &schema);
-        Ok(Self { expression: renumbered.data, schema, input_indices, step_disorder })
+        let (has_integer_nodes, expression) =
+            (has_integer_nodes(&renumbered.data), renumbered.data);
+        Ok(Self { expression, schema, input_indices, step_disorder, has_integer_nodes })
     }
 
     /// Fails if [`Self::new`] would.
@@ -87,6 +92,11 @@ impl RowExpression {
         &self.input_indices
     }
 
+    /// Returns whether the expression is only a column.
+    pub fn is_column(&self) -> bool {
+        self.expression.is::<Column>()
+    }
+
     /// Returns a hash that identifies the function, given the types of its inputs.
     pub fn compute_definition(&self) -> Result<u128> {
         // The encoding that carried the expression here is complete. Its `Hash` need not be.
@@ -96,7 +106,12 @@ impl RowExpression {
 
     /// Evaluates the expression. `inputs` correspond to [`Self::get_input_indices`].
     pub fn evaluate(&self, inputs: &[Vector], row_count: usize) -> Result<Vector> {
-        match self.evaluate_cheaply(inputs).or_else(|| self.evaluate_step_function(inputs)) {
+        let evaluate_codes = || {
+            (self.has_integer_nodes && !TestSwitch::NoFusion.is_enabled())
+                .then(|| evaluate_integers(&self.expression, &self.schema, inputs, row_count))?
+        };
+        let vector = self.evaluate_cheaply(inputs).or_else(|| self.evaluate_step_function(inputs));
+        match vector.or_else(evaluate_codes) {
             Some(vector) => Ok(vector),
             None => self.evaluate_rows(inputs, row_count),
         }

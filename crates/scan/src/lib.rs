@@ -43,6 +43,7 @@ mod footer_repair;
 mod fragment_cache;
 mod gather;
 mod int96;
+mod integer_expression;
 mod intervals;
 mod joined_rows;
 mod julian;

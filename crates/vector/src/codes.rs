@@ -1,7 +1,5 @@
 //! Arrays of unsigned integers of any width.
 
-use std::iter::zip;
-
 use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, PrimitiveArray};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::take;
@@ -133,15 +131,15 @@ impl Codes {
 }
 
 fn gather_values<T: Copy + Default, C: Code>(table: &[T], indices: &[C]) -> Vec<T> {
-    let copy_values = |values: &mut [T], indices: &[C]| {
-        zip(values, indices).for_each(|(value, index)| *value = table[index.as_usize()]);
-    };
-    let mut values = vec![T::default(); indices.len()];
     // The compiler does not unroll a loop that has a bounds check.
-    let ((groups, last_values), (index_groups, last_indices)) =
-        (values.as_chunks_mut::<8>(), indices.as_chunks::<8>());
-    zip(groups, index_groups).for_each(|(values, indices)| copy_values(values, indices));
-    copy_values(last_values, last_indices);
+    let (index_groups, last_indices) = indices.as_chunks::<8>();
+    let mut groups = Vec::<[T; 8]>::with_capacity(indices.len().div_ceil(8));
+    groups.extend(index_groups.iter().map(|&[a, b, c, d, e, f, g, h]| {
+        let get = |index: C| table[index.as_usize()];
+        [get(a), get(b), get(c), get(d), get(e), get(f), get(g), get(h)]
+    }));
+    let mut values = groups.into_flattened();
+    values.extend(last_indices.iter().map(|index| table[index.as_usize()]));
     values
 }
 

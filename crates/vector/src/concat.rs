@@ -3,7 +3,7 @@
 use arrow::array::{Array, ArrayRef};
 use arrow::error::Result;
 
-use crate::loops::update_pairs;
+use crate::loops::append_values;
 use crate::{Code, CodedVector, Codes, Values, Vector, with_codes};
 
 /// Dictionaries with fewer entries together are merged however few rows they have.
@@ -23,7 +23,7 @@ impl Vector {
     }
 }
 
-fn concat_arrays(arrays: &[ArrayRef]) -> Result<ArrayRef> {
+pub(crate) fn concat_arrays(arrays: &[ArrayRef]) -> Result<ArrayRef> {
     arrow::compute::concat(&arrays.iter().map(AsRef::as_ref).collect::<Vec<_>>())
 }
 
@@ -96,15 +96,9 @@ fn append_runs<C: Code>(
 ) -> Vec<C> {
     output.reserve_exact(row_count);
     for (codes, offset) in runs {
-        let start = output.len();
-        output.resize(start + codes.get_count(), C::default());
-        with_codes!(&codes, |codes| update_pairs(
-            &mut output[start..],
-            codes,
-            move |slot, code| {
-                *slot = C::narrow(if code == 0 { 0 } else { code.widen().wrapping_add(offset) });
-            }
-        ));
+        with_codes!(&codes, |codes| append_values(&mut output, codes, move |code| {
+            C::narrow(if code == 0 { 0 } else { code.widen().wrapping_add(offset) })
+        }));
     }
     output
 }

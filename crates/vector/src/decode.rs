@@ -35,17 +35,24 @@ impl IntegerLayout {
     }
 }
 
+impl CodedVector {
+    /// Returns Arrow's validity bitmap, if a code may be 0.
+    pub fn list_nulls(&self) -> Option<NullBuffer> {
+        self.has_nulls.then(|| {
+            let validity = with_codes!(&self.codes, |codes| map_values(codes, |code| code != 0));
+            NullBuffer::new(pack_mask(&validity))
+        })
+    }
+}
+
 impl Vector {
     /// Decodes the vector.
     pub fn to_array(&self) -> Result<ArrayRef> {
-        let CodedVector { data_type, codes, has_nulls, values, .. } = match self {
+        let vector = match self {
             Self::Plain(array) => return Ok(array.clone()),
             Self::Coded(vector) => vector,
         };
-        let nulls = has_nulls.then(|| {
-            let validity = with_codes!(codes, |codes| map_values(codes, |code| code != 0));
-            NullBuffer::new(pack_mask(&validity))
-        });
+        let (CodedVector { data_type, codes, values, .. }, nulls) = (vector, vector.list_nulls());
         match values {
             &Values::Integers { base } => with_codes!(codes, |codes| {
                 create_integer_array(data_type, codes, nulls, move |code| {

@@ -101,6 +101,19 @@ impl CodedVector {
         Self { codes, values, has_nulls: true, ..self }
     }
 
+    /// Makes the rows NULL where `validity` is false.
+    pub fn clear_rows(self, validity: &[bool]) -> Self {
+        let codes =
+            crate::with_codes!(self.codes, |codes| clear_nulls(codes.into(), validity, 0).into());
+        let values = match self.values {
+            Values::Floats(floats) => {
+                Values::Floats(clear_nulls(floats.into(), validity, NULL_FLOAT).into())
+            }
+            values => values,
+        };
+        Self { codes, values, has_nulls: true, ..self }
+    }
+
     /// Repeats an integer, without memory for each row. It returns `None` if the value has no code
     /// or the rows are more than a segment has.
     pub fn repeat_integer(data_type: DataType, value: i64, row_count: usize) -> Option<Self> {

@@ -5,6 +5,7 @@
 //! index into a dictionary. A 16-byte decimal or string view thus usually shrinks to between 1 and
 //! 4 bytes, and no loop needs a validity bitmap or more than one form for all logical types.
 
+mod batch;
 mod codes;
 mod concat;
 mod decode;
@@ -27,6 +28,7 @@ use arrow::buffer::{Buffer, ScalarBuffer};
 use arrow::datatypes::DataType;
 use arrow::error::Result;
 
+pub use crate::batch::VectorBatch;
 pub use crate::codes::{Code, Codes};
 pub use crate::decode::{create_integer_array, decode_integer_keys, has_integer_form};
 pub use crate::encode::encode_integer_keys;

@@ -57,8 +57,38 @@ pub fn count_true(mask: &[bool]) -> usize {
 }
 
 /// Returns `transform` of each of `values`.
-pub fn map_values<I: Copy, O: Copy + Default>(values: &[I], transform: impl Fn(I) -> O) -> Vec<O> {
-    let mut results = vec![O::default(); values.len()];
-    update_pairs(&mut results, values, move |result, value| *result = transform(value));
+pub fn map_values<I: Copy, O: Copy>(values: &[I], transform: impl Fn(I) -> O) -> Vec<O> {
+    let mut results = Vec::new();
+    append_values(&mut results, values, transform);
     results
+}
+
+/// Appends `transform` of each of `values` to `results`, without clearing their memory first.
+#[expect(
+    unsafe_code,
+    reason = "the loop of `Vec::extend` is not compiled for each instruction set"
+)]
+pub fn append_values<I: Copy, O: Copy>(
+    results: &mut Vec<O>,
+    values: &[I],
+    transform: impl Fn(I) -> O,
+) {
+    results.reserve_exact(values.len());
+    let slots = &mut results.spare_capacity_mut()[..values.len()];
+    update_pairs(slots, values, move |slot, value| _ = slot.write(transform(value)));
+    // SAFETY: `update_pairs` has written each of the `values.len()` slots after the last element.
+    unsafe { results.set_len(results.len() + values.len()) };
+}
+
+/// Asks the CPU to load the element of `values` at `index`, which need not exist, into its caches.
+#[inline(always)]
+#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
+pub fn prefetch_element<T>(values: &[T], index: usize) {
+    #[cfg(target_arch = "x86_64")]
+    #[expect(unsafe_code, reason = "the standard library has no stable prefetch but the intrinsic")]
+    // SAFETY: every x86-64 CPU has SSE, and a prefetch of any address has no other effect.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(values.as_ptr().wrapping_add(index).cast());
+    }
 }

@@ -62,3 +62,19 @@ def test_query_fails_at_the_spill_limit_of_its_node(cluster):
         run_query(node, f"SELECT {MEDIAN} FROM db.t")
 
     assert run_query(node, "SELECT count(*) FROM db.t") == [(ROW_COUNT,)]
+
+
+def test_mode_of_a_group_larger_than_memory_spills(cluster):
+    # The values 5, 6 and 70,000 occur twice, and all others once.
+    text = "lpad((CASE id WHEN 0 THEN 70000 WHEN 1 THEN 5 WHEN 2 THEN 6 ELSE id END)::text, 400)"
+    modes = [f"(mode() WITHIN GROUP (ORDER BY {text} {it}))::int" for it in ("ASC", "DESC")]
+
+    rows = run_query(cluster.start_node(), f"SELECT {', '.join(modes)}, {MEDIAN} FROM db.t")
+
+    assert rows == [(5, 70_000, 49_999)]
+
+
+def test_quantile_of_a_group_larger_than_memory_spills(cluster):
+    sql = "SELECT quantile_cont(id, 0.5) FROM db.t, generate_series(1, 30)"
+
+    assert run_query(cluster.start_node(), sql) == [(49_999.5,)]

@@ -48,6 +48,8 @@ use crate::{Executor, convert_failure, find_cause, wrap_error};
 
 /// How soon an attempt that reaches no preemption point reports that its query was stopped.
 const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A pipeline reads buckets of about this decoded size. As codes they then fit the CPU's caches.
+const PIPELINE_BYTES: u64 = 8 << 20;
 
 pub(crate) async fn run_attempt(
     executor: &Executor,
@@ -325,13 +327,21 @@ impl Attempt<'_> {
                 return try_join_all(runs.into_iter().map(load_run)).await;
             }
         };
-        if separates_buckets
-            && leaves.iter().all(|leaf| Exchange::from_plan(leaf).is_some())
-            && !leaves.is_empty()
-        {
-            let load_bucket =
-                async |bucket| load_input(&[(bucket, bucket + 1)], partitioner.clone()).await;
-            return try_join_all(self.assignment.tasks.iter().copied().map(load_bucket)).await;
+        let reads_only_buckets =
+            !leaves.is_empty() && leaves.iter().all(|leaf| Exchange::from_plan(leaf).is_some());
+        let has_one_leaf =
+            leaves.len() == 1 && list_leaves(&fragment.plan, LeafScope::Stage).is_empty();
+        if reads_only_buckets && (separates_buckets || has_one_leaf) {
+            let tasks = &self.assignment.tasks;
+            let pipeline_count = match separates_buckets {
+                true => tasks.len(),
+                false => (self.measure_inputs(InputMode::Partitioned) / PIPELINE_BYTES) as usize,
+            };
+            let load_buckets = async |buckets| {
+                load_input(&merge_consecutive_buckets(buckets), partitioner.clone()).await
+            };
+            let groups = tasks.chunks(tasks.len().div_ceil(pipeline_count.max(1)).max(1));
+            return try_join_all(groups.map(load_buckets)).await;
         }
         let scan = leaves.first().and_then(|leaf| leaf.downcast_ref::<TableScanExec>());
         let Some((scan, fragment_key)) = scan.zip(fragment.cache_key) else {

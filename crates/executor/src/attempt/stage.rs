@@ -27,11 +27,13 @@ use tokio::sync::OnceCell;
 use crate::attempt::wakeups::WakeGroup;
 use crate::operators::aggregate::HashAggregate;
 use crate::operators::fused::FusedStage;
+use crate::operators::fused_rows::RowStage;
 use crate::operators::join::SpillingJoin;
 use crate::operators::pacing::{BatchSizes, remove_pacing};
 use crate::operators::range_join::RangeJoin;
 use crate::operators::shared_join::SharedBuilds;
 use crate::operators::sorted_percentiles::{SortedCells, SortedPercentiles, find_percentiles};
+use crate::operators::vector_steps::VectorSteps;
 use crate::window::PartitionedWindow;
 use crate::window::feed::WindowFeed;
 use crate::window::framed::FrameWindow;
@@ -82,6 +84,7 @@ pub(crate) struct Template {
     plan: PlanRef,
     pub(crate) leaves: Vec<PlanRef>,
     fused: Option<Arc<FusedStage>>,
+    fused_rows: Option<Arc<RowStage>>,
     shared_builds: SharedBuilds,
     _broadcast_reservation: MemoryReservation,
 }
@@ -99,11 +102,14 @@ impl Template {
         let paced = batch_sizes.pace_plan(plan)?;
         let loaded = copy_plan(&paced, LeafScope::Stage, None, &mut leaves.iter().cloned())?;
         let shared_builds = SharedBuilds::default();
-        let builds =
-            shoal_planner::is_reducing(plan).then(|| copy_fusible_builds(&loaded, &shared_builds));
-        let fused =
-            builds.transpose()?.flatten().map(|builds| FusedStage::new(Arc::clone(plan), builds));
-        Ok(Self { plan: loaded, leaves, fused, shared_builds, _broadcast_reservation: reservation })
+        let (fused, fused_rows) = match copy_fusible_builds(&loaded, &shared_builds)? {
+            Some(builds) if shoal_planner::is_reducing(plan) => {
+                (Some(FusedStage::new(Arc::clone(plan), builds)), None)
+            }
+            builds => (None, builds.map(|builds| RowStage::new(Arc::clone(plan), builds))),
+        };
+        let _broadcast_reservation = reservation;
+        Ok(Self { plan: loaded, leaves, fused, fused_rows, shared_builds, _broadcast_reservation })
     }
 
     /// `leaves` are the loaded forms of the leaves that have [`LeafScope::Attempt`].
@@ -116,8 +122,9 @@ impl Template {
         let shared_builds = can_share_builds.then_some(&self.shared_builds);
         let pipeline =
             copy_plan(&self.plan, LeafScope::Attempt, shared_builds, &mut leaves.into_iter())?;
-        Ok(match (&self.fused, scan) {
-            (Some(fused), Some(scan)) if can_share_builds => fused.wrap_pipeline(pipeline, scan),
+        Ok(match (&self.fused, &self.fused_rows, scan.filter(|_| can_share_builds)) {
+            (Some(fused), _, Some(scan)) => fused.wrap_pipeline(pipeline, scan),
+            (_, Some(fused), Some(scan)) => fused.wrap_pipeline(pipeline, scan),
             _ => pipeline,
         })
     }
@@ -127,6 +134,7 @@ impl Template {
 /// returns a copy of each of those, lowest first.
 fn copy_fusible_builds(plan: &PlanRef, shared: &SharedBuilds) -> Result<Option<Vec<BuildSide>>> {
     let is_fusible = !TestSwitch::NoFusion.is_enabled()
+        && matches!(&list_leaves(plan, LeafScope::Attempt)[..], [leaf] if leaf.is::<TableScanExec>())
         && list_probed_joins(plan).iter().all(|join| is_shareable(join.children()[0]));
     is_fusible.then(|| copy_builds(plan, shared)).transpose()
 }
@@ -186,8 +194,12 @@ fn copy_plan(
     match scope {
         LeafScope::Attempt if let Some(window) = FrameWindow::replace_window(&copy) => Ok(window),
         LeafScope::Attempt => {
-            let copy = RangeJoin::wrap_join(HashAggregate::wrap_aggregate(copy));
-            bound_window(SpillingJoin::wrap_join(copy)?)
+            let executable = RangeJoin::wrap_join(HashAggregate::wrap_aggregate(Arc::clone(&copy)));
+            let executable = bound_window(SpillingJoin::wrap_join(executable)?)?;
+            Ok(match shared_builds {
+                Some(_) => VectorSteps::wrap_operator(&copy, executable),
+                None => executable,
+            })
         }
         LeafScope::Stage => Ok(copy),
     }

@@ -26,14 +26,12 @@ const PAGE_BYTES: usize = 4 << 10;
 #[derive(Default)]
 pub(crate) struct BatchGroup {
     batches: Vec<RecordBatch>,
-    row_count: usize,
     size_bytes: usize,
 }
 
 impl BatchGroup {
     pub(crate) fn push(&mut self, rows: RecordBatch) {
         if rows.num_rows() > 0 {
-            self.row_count += rows.num_rows();
             self.size_bytes += measure_batch(&rows);
             self.batches.push(trim_batch(rows));
         }
@@ -41,10 +39,6 @@ impl BatchGroup {
 
     pub(crate) fn get_size_bytes(&self) -> usize {
         self.size_bytes
-    }
-
-    pub(crate) fn get_row_count(&self) -> usize {
-        self.row_count
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -92,12 +86,15 @@ pub(crate) fn stream_slices(
 /// Returns `batch` with string buffers near the size that [`measure_batch`] counts, for those who
 /// hold it by that size. A filter or a join gives even a few rows 1 MiB for each string column.
 pub(crate) fn trim_batch(batch: RecordBatch) -> RecordBatch {
-    let trim_column = |column: &ArrayRef| {
-        let trimmed = (column.as_string_view_opt().and_then(trim_views))
-            .or_else(|| column.as_binary_view_opt().and_then(trim_views));
-        Ok(trimmed.unwrap_or_else(|| Arc::clone(column)))
-    };
-    map_columns(&batch, trim_column).expect("the columns keep their types and lengths")
+    map_columns(&batch, |column| Ok(trim_column(column)))
+        .expect("the columns keep their types and lengths")
+}
+
+/// Like [`trim_batch`], for one column.
+pub(crate) fn trim_column(column: &ArrayRef) -> ArrayRef {
+    let trimmed = (column.as_string_view_opt().and_then(trim_views))
+        .or_else(|| column.as_binary_view_opt().and_then(trim_views));
+    trimmed.unwrap_or_else(|| Arc::clone(column))
 }
 
 fn trim_views<T: ByteViewType>(column: &GenericByteViewArray<T>) -> Option<ArrayRef> {

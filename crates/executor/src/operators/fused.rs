@@ -8,12 +8,14 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::TaskContext;
-use datafusion::execution::memory_pool::MemoryConsumer;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use shoal_core::check_preemption;
 use shoal_fusion::{BuildSide, FusedPipeline};
 use shoal_planner::{BatchStream, OperatorExec, PlanRef, StreamOperator};
-use shoal_scan::{ScanContext, TableScanExec};
+use shoal_scan::{ScanContext, Segment, TableScanExec};
+use shoal_vector::VectorBatch;
 use tokio::sync::OnceCell;
 
 use crate::pool::yielding::yield_between_batches;
@@ -49,6 +51,34 @@ impl FusedStage {
         scan_context: &Arc<ScanContext>,
         context: &Arc<TaskContext>,
     ) -> Result<Option<Vec<RecordBatch>>> {
+        let Some(fused) = self.prepare_pipeline(scan, context).await? else { return Ok(None) };
+        let bounded_scan = fused.add_sort_bound(scan);
+        let scan = bounded_scan.as_ref().unwrap_or(scan);
+        let (segments, reservation) =
+            (read_segments(scan, scan_context), create_reservation(context));
+        self.check(fused.run(scan_context, scan, segments, &reservation).await)
+    }
+
+    /// See [`FusedPipeline::stream_rows`]. Returns false if the fused pipeline declines.
+    pub(crate) async fn stream_rows(
+        &self,
+        scan: &TableScanExec,
+        context: &Arc<TaskContext>,
+        consume: impl FnMut(VectorBatch) -> Result<()>,
+    ) -> Result<bool> {
+        let Some(fused) = self.prepare_pipeline(scan, context).await? else { return Ok(false) };
+        let (scan_context, reservation) =
+            (ScanContext::find(context)?, create_reservation(context));
+        let segments = read_segments(scan, &scan_context);
+        let outcome = fused.stream_rows(&scan_context, scan, segments, &reservation, consume).await;
+        Ok(self.check(outcome)?.is_some())
+    }
+
+    async fn prepare_pipeline(
+        &self,
+        scan: &TableScanExec,
+        context: &Arc<TaskContext>,
+    ) -> Result<Option<&FusedPipeline>> {
         let prepare = async || {
             self.check(
                 FusedPipeline::prepare(&self.plan, &self.builds, scan.get_fragment_key(), context)
@@ -56,21 +86,11 @@ impl FusedStage {
             )
         };
         let fused = self.fused.get_or_try_init(prepare).await?.as_ref();
-        let Some(fused) = fused.filter(|_| !self.has_declined.load(Ordering::Relaxed)) else {
-            return Ok(None);
-        };
-
-        let bounded_scan = fused.add_sort_bound(scan);
-        let scan = bounded_scan.as_ref().unwrap_or(scan);
-        let segments = scan.read_segments(Arc::clone(scan_context));
-        let segments = segments.map_err(|error| DataFusionError::External(error.into()));
-        let reservation = MemoryConsumer::new("a fused stage").register(context.memory_pool());
-        let segments = yield_between_batches(segments.boxed());
-        self.check(fused.run(scan_context, scan, segments, &reservation).await)
+        Ok(fused.filter(|_| !self.has_declined.load(Ordering::Relaxed)))
     }
 
     /// Fails only if the attempt was cancelled, which is no reason for the others to give up.
-    fn check<T>(&self, outcome: Result<T>) -> Result<Option<T>> {
+    pub(crate) fn check<T>(&self, outcome: Result<T>) -> Result<Option<T>> {
         check_preemption().map_err(wrap_error)?;
         let record_decline = |cause: &DataFusionError| {
             tracing::debug!(%cause, "a stage is not fused");
@@ -78,6 +98,18 @@ impl FusedStage {
         };
         Ok(outcome.inspect_err(record_decline).ok())
     }
+}
+
+pub(crate) fn create_reservation(context: &TaskContext) -> MemoryReservation {
+    MemoryConsumer::new("a fused stage").register(context.memory_pool())
+}
+
+fn read_segments(
+    scan: &TableScanExec,
+    context: &Arc<ScanContext>,
+) -> BoxStream<'static, Result<Segment>> {
+    let segments = scan.read_segments(Arc::clone(context));
+    yield_between_batches(segments.map_err(|error| DataFusionError::External(error.into())).boxed())
 }
 
 #[derive(Clone)]

@@ -69,7 +69,7 @@ impl SpillingJoin {
                 buffered.push(batch);
             }
             if outcome.is_ok()
-                && let Some(join) = compile_batch_join(&self.join)
+                && let Some(join) = compile_batch_join(&self.join, false)
                 && let table_reservation =
                     MemoryConsumer::new("a join table").register(context.memory_pool())
                 && let Ok(table) = join.build_table(&buffered, &table_reservation)
@@ -176,8 +176,15 @@ impl fmt::Display for SpillingJoin {
 }
 
 /// Returns `None` if DataFusion must run `join`.
-pub(crate) fn compile_batch_join(join: &HashJoinExec) -> Option<Arc<BatchJoin>> {
-    BatchJoin::compile(join).ok().filter(|_| !TestSwitch::NoFusion.is_enabled()).map(Arc::new)
+/// See [`BatchJoin::compile`].
+pub(crate) fn compile_batch_join(
+    join: &HashJoinExec,
+    encodes_strings: bool,
+) -> Option<Arc<BatchJoin>> {
+    BatchJoin::compile(join, encodes_strings)
+        .ok()
+        .filter(|_| !TestSwitch::NoFusion.is_enabled())
+        .map(Arc::new)
 }
 
 /// Releases `reservation` as soon as `batches` is read, because the reader then reserves the rows.

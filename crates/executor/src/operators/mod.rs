@@ -3,6 +3,7 @@
 pub(crate) mod aggregate;
 pub(crate) mod distinct;
 pub(crate) mod fused;
+pub(crate) mod fused_rows;
 pub(crate) mod indexed_join;
 pub(crate) mod join;
 pub(crate) mod pacing;
@@ -12,3 +13,4 @@ pub(crate) mod shared_join;
 pub(crate) mod sorted_percentiles;
 pub(crate) mod spill_files;
 pub(crate) mod spilled_rows;
+pub(crate) mod vector_steps;

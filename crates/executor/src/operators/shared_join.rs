@@ -13,11 +13,14 @@ use rustc_hash::FxHashMap;
 use shoal_core::check_preemption;
 use shoal_fusion::{BatchJoin, BuildSide, JoinTable};
 use shoal_planner::{BatchStream, OperatorExec, PlanRef, StreamOperator, has_order};
+use shoal_scan::TableScanExec;
 use tokio::sync::OnceCell;
 
 use crate::attempt::stage::replace_children;
 use crate::operators::indexed_join::IndexedJoins;
 use crate::operators::join::compile_batch_join;
+use crate::operators::pacing::remove_pacing;
+use crate::operators::vector_steps::VectorSteps;
 use crate::wrap_error;
 
 /// The builds of a template, by the address of their join.
@@ -27,8 +30,8 @@ pub(crate) struct SharedBuilds {
     pub(crate) indexed_joins: IndexedJoins,
 }
 
-struct SharedBuild {
-    join: Arc<BatchJoin>,
+pub(crate) struct SharedBuild {
+    pub(crate) join: Arc<BatchJoin>,
     input: BuildSide,
     /// `None` if the rows are not supported.
     table: OnceCell<Option<(Arc<JoinTable>, MemoryReservation)>>,
@@ -49,9 +52,12 @@ impl SharedBuilds {
             Some(build) => build,
             None => {
                 let is_unordered = !has_order(join) && join.fetch().is_none();
+                // The table of a whole scan is cached, so its dictionaries are built once.
+                let encodes_strings = VectorSteps::from_plan(copy.children()[1]).is_some()
+                    && remove_pacing(join.children()[0])?.is::<TableScanExec>();
+                let compile_join = |join| compile_batch_join(join, encodes_strings);
                 let build =
-                    match join.downcast_ref().filter(|_| is_unordered).and_then(compile_batch_join)
-                    {
+                    match join.downcast_ref().filter(|_| is_unordered).and_then(compile_join) {
                         Some(join) => Some(Arc::new(SharedBuild {
                             join,
                             input: copy_build()?,
@@ -65,7 +71,28 @@ impl SharedBuilds {
         let Some(build) = build else { return Ok(copy) };
         // A recursive query must find its work table among the children.
         let (probe, fallback) = (Arc::clone(copy.children()[1]), Arc::clone(join));
-        Ok(OperatorExec::create_replacement(SharedJoin { build, fallback }, vec![probe], &copy))
+        let operator = SharedJoin { build: Arc::clone(&build), fallback };
+        let executable = OperatorExec::create_replacement(operator, vec![probe], &copy);
+        Ok(VectorSteps::wrap_join(build, executable))
+    }
+}
+
+impl SharedBuild {
+    /// Returns `None` if DataFusion must run the join.
+    pub(crate) async fn load_table(
+        &self,
+        context: &Arc<TaskContext>,
+    ) -> Result<Option<&Arc<JoinTable>>> {
+        let load_table = async || {
+            let reservation = MemoryConsumer::new("a join table").register(context.memory_pool());
+            let table = self.join.load_table(&self.input, context, &reservation).await;
+            let table =
+                table.inspect_err(|cause| tracing::debug!(%cause, "DataFusion runs a join"));
+            // If this attempt was cancelled, the next one builds the table.
+            check_preemption().map(|()| table.ok().zip(Some(reservation)))
+        };
+        let table = self.table.get_or_try_init(load_table).await.map_err(wrap_error)?;
+        Ok(table.as_ref().map(|(table, _)| table))
     }
 }
 
@@ -78,22 +105,13 @@ struct SharedJoin {
 
 impl SharedJoin {
     async fn start(self, probe: PlanRef, context: Arc<TaskContext>) -> Result<BatchStream> {
-        let SharedBuild { join, input, table } = &*self.build;
-        let load_table = async || {
-            let reservation = MemoryConsumer::new("a join table").register(context.memory_pool());
-            let table = join.load_table(input, &context, &reservation).await;
-            let table =
-                table.inspect_err(|cause| tracing::debug!(%cause, "DataFusion runs a join"));
-            // If this attempt was cancelled, the next one builds the table.
-            check_preemption().map(|()| table.ok().zip(Some(reservation)))
-        };
-        let Some((table, _)) = table.get_or_try_init(load_table).await.map_err(wrap_error)? else {
+        let Some(table) = self.build.load_table(&context).await? else {
             let children = vec![Arc::clone(self.fallback.children()[0]), probe];
             return Ok(replace_children(&self.fallback, children)?.execute(0, context)?.boxed());
         };
         let batch_size = context.session_config().batch_size();
         let probe = probe.execute(0, context)?.boxed();
-        Ok(Arc::clone(join).probe_table(Arc::clone(table), probe, batch_size))
+        Ok(Arc::clone(&self.build.join).probe_table(Arc::clone(table), probe, batch_size))
     }
 }
 

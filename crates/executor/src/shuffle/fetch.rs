@@ -5,19 +5,19 @@
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
 use datafusion::common::{DataFusionError, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use shoal_core::{AttemptId, NodeId, OutputLocation, QueryId, Resource, WorkloadClass};
 use shoal_planner::{BatchStream, RowSource};
+use shoal_vector::VectorBatch;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::shuffle::message::create_format_error;
 use crate::shuffle::output::{BucketRange, OutputPart};
-use crate::shuffle::packing::decode_page;
+use crate::shuffle::packing::decode_vectors;
 use crate::shuffle::serve::{MIN_PART_BYTES, Page, Request, Selection, Trailer, read_page};
 use crate::store::QueryStore;
 use crate::{PeerFetcher, ResultStore};
@@ -26,6 +26,8 @@ use crate::{PeerFetcher, ResultStore};
 const LOADING: Pacing = Pacing { holder_count: 64, page_bytes: 4 << 20 };
 /// For an input that is consumed as it arrives.
 const STREAMING: Pacing = Pacing { holder_count: 4, page_bytes: 1 << 20 };
+
+type VectorStream = stream::BoxStream<'static, Result<VectorBatch>>;
 
 #[derive(Clone, Copy)]
 struct Pacing {
@@ -57,7 +59,7 @@ impl Fetcher {
         buckets: &[BucketRange],
     ) -> Result<RowSource> {
         let batches: Vec<_> = self.read_outputs(outputs, buckets, LOADING).try_collect().await?;
-        Ok(RowSource::Loaded(batches.into()))
+        Ok(RowSource::Coded(batches.into()))
     }
 
     /// Returns the same rows as a stream that compute threads may poll. Its requests run on the
@@ -124,7 +126,7 @@ impl Fetcher {
         outputs: &[OutputLocation],
         buckets: &[BucketRange],
         Pacing { holder_count, page_bytes }: Pacing,
-    ) -> BatchStream {
+    ) -> VectorStream {
         let selection = Selection::Rows { buckets: buckets.to_vec(), first_slice: 0, page_bytes };
         let fetcher = self.clone();
         let permits = Arc::new(Semaphore::new(if self.must_yield() { 1 } else { holder_count }));
@@ -151,7 +153,7 @@ impl Fetcher {
         holder: NodeId,
         request: Request,
         permits: Arc<Semaphore>,
-    ) -> stream::BoxStream<'static, Result<Vec<RecordBatch>>> {
+    ) -> stream::BoxStream<'static, Result<Vec<VectorBatch>>> {
         let pages = stream::try_unfold(Some((self, request, permits)), move |state| async move {
             let Some((fetcher, mut request, permits)) = state else { return Ok(None) };
             let (batches, trailer) = {
@@ -199,7 +201,7 @@ impl Fetcher {
         if let Some(query) = self.store.get_query(self.query_id) {
             query.memory.account.charge(Resource::NetworkBytes, response.len() as u64);
         }
-        decode_page(response)
+        decode_vectors(response)
     }
 }
 
@@ -209,7 +211,7 @@ fn report_lost(holder: NodeId, attempt_ids: &[AttemptId]) -> DataFusionError {
 }
 
 /// Polls `batches` on `runtime`, one batch ahead of the returned stream, until that is dropped.
-fn read_ahead(mut batches: BatchStream, runtime: &Handle) -> BatchStream {
+fn read_ahead(mut batches: VectorStream, runtime: &Handle) -> BatchStream {
     let (sender, receiver) = mpsc::channel(1);
     let task = AbortOnDropHandle::new(runtime.spawn(async move {
         while let Some(batch) = batches.next().await
@@ -218,7 +220,7 @@ fn read_ahead(mut batches: BatchStream, runtime: &Handle) -> BatchStream {
     }));
     let batches = stream::try_unfold((receiver, task), |(mut receiver, task)| async move {
         match receiver.recv().await {
-            Some(batch) => Ok(Some((batch?, (receiver, task)))),
+            Some(batch) => Ok(Some((batch?.to_batch()?, (receiver, task)))),
             // A task that panicked or was cancelled must not look like the end of the rows.
             None => {
                 task.await.map(|()| None).map_err(|error| DataFusionError::External(error.into()))

@@ -1,5 +1,6 @@
 //! The outputs of attempts: how they are written, stored and transferred.
 
+mod columns;
 pub(crate) mod fetch;
 pub(crate) mod message;
 pub(crate) mod output;

@@ -9,8 +9,10 @@ use datafusion::common::Result;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use shoal_ledger::ResultFile;
+use shoal_vector::{Vector, VectorBatch};
 
-use crate::batches::{concatenate_batches, measure_batch};
+use crate::batches::concatenate_batches;
+use crate::shuffle::columns::measure_decoded_rows;
 use crate::shuffle::message::{decode_message, encode_message};
 use crate::shuffle::spill::{Block, SpillFile};
 
@@ -40,11 +42,12 @@ pub(crate) struct Chunk {
     /// Like `offsets`, but counting values and list elements. It is empty if there are no lists.
     /// One row of a partial `array_agg` can be most of a chunk.
     value_offsets: Vec<u64>,
+    /// The size of the decoded rows.
     size_bytes: usize,
 }
 
 enum Rows {
-    Memory(RecordBatch),
+    Memory(VectorBatch),
     /// Block `i` starts at row `first_rows[i]`, which is the first of a bucket.
     Disk {
         file: Arc<SpillFile>,
@@ -67,22 +70,26 @@ pub(crate) type BucketRange = (u32, u32);
 pub(crate) const ALL_BUCKETS: BucketRange = (0, u32::MAX);
 
 impl Chunk {
-    pub(crate) fn new(rows: RecordBatch, offsets: Vec<u32>) -> Self {
-        let lists =
-            rows.columns().iter().filter_map(|column| column.as_list_opt::<i32>()).collect_vec();
+    pub(crate) fn new(rows: VectorBatch, offsets: Vec<u32>) -> Self {
+        let lists = rows.get_columns().iter().filter_map(|column| match column {
+            Vector::Plain(array) => array.as_list_opt::<i32>(),
+            Vector::Coded(_) => None,
+        });
+        let (lists, column_count) = (lists.collect_vec(), rows.get_columns().len());
         let count_values = |&row: &u32| {
             let ends = lists.iter().map(|list| list.offsets()[row as usize] - list.offsets()[0]);
-            u64::from(row) * rows.num_columns() as u64 + ends.map(|end| end as u64).sum::<u64>()
+            u64::from(row) * column_count as u64 + ends.map(|end| end as u64).sum::<u64>()
         };
         let value_offsets =
             if lists.is_empty() { Vec::new() } else { offsets.iter().map(count_values).collect() };
-        Self { size_bytes: measure_batch(&rows), rows: Rows::Memory(rows), offsets, value_offsets }
+        let size_bytes = measure_decoded_rows(&rows);
+        Self { size_bytes, rows: Rows::Memory(rows), offsets, value_offsets }
     }
 
     /// Moves the rows to `file`, and returns their size there.
     pub(crate) fn spill_rows(&mut self, file: &Arc<SpillFile>) -> Result<u64> {
         let Rows::Memory(rows) = &self.rows else { return Ok(0) };
-        let row_count = self.get_row_count();
+        let (rows, row_count) = (rows.to_batch()?, self.get_row_count());
         let (mut first_rows, mut first_bucket) = (vec![0], 0);
         for (&offset, bucket) in self.offsets.iter().take_while(|&&row| row < row_count).zip(0..) {
             if self.estimate_bytes((first_bucket, bucket)) >= MIN_BLOCK_BYTES {
@@ -137,6 +144,18 @@ impl Slice<'_> {
     }
 
     /// Returns the rows. Those in memory are not copied.
+    pub(crate) fn read_vectors(&self) -> Result<Vec<VectorBatch>> {
+        match &self.chunk.rows {
+            Rows::Memory(rows) => Ok(vec![self.slice_rows(rows)]),
+            Rows::Disk { .. } => Ok(self.read_batches()?.into_iter().map(Into::into).collect()),
+        }
+    }
+
+    fn slice_rows(&self, rows: &VectorBatch) -> VectorBatch {
+        rows.slice_rows(self.rows.start as usize, self.rows.len())
+    }
+
+    /// Returns the decoded rows.
     pub(crate) fn read_batches(&self) -> Result<Vec<RecordBatch>> {
         let slice_batch = |batch: &RecordBatch, first_row: u32| {
             let start = self.rows.start.saturating_sub(first_row) as usize;
@@ -144,7 +163,7 @@ impl Slice<'_> {
             batch.slice(start, end - start)
         };
         match &self.chunk.rows {
-            Rows::Memory(rows) => Ok(vec![slice_batch(rows, 0)]),
+            Rows::Memory(rows) => Ok(vec![self.slice_rows(rows).to_batch()?]),
             Rows::Disk { file, blocks, first_rows } => {
                 let first = first_rows.partition_point(|&row| row <= self.rows.start) - 1;
                 let end = first_rows.partition_point(|&row| row < self.rows.end);
@@ -215,7 +234,7 @@ impl Output {
         let (batches, offsets): (_, Vec<Vec<u32>>) = decode_message(encoded)?;
         let chunks = std::iter::zip(batches, offsets);
         Ok(Self {
-            chunks: chunks.map(|(rows, offsets)| Chunk::new(rows, offsets)).collect(),
+            chunks: chunks.map(|(rows, offsets)| Chunk::new(rows.into(), offsets)).collect(),
             files: Vec::new(),
         })
     }

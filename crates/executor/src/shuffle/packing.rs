@@ -11,17 +11,19 @@ use arrow::array::{
 };
 use arrow::buffer::{NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Field, Fields, Schema};
+use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
 use bytes::Bytes;
 use datafusion::common::Result;
 use itertools::Itertools;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shoal_planner::{compact_batch, measure_batch};
+use shoal_planner::compact_batch;
+use shoal_vector::loops::fold_values;
 use shoal_vector::{
-    Code, CodedVector, Values, Vector, create_integer_array, has_integer_form, with_codes,
+    Code, CodedVector, Codes, Values, Vector, VectorBatch, has_integer_form, with_codes,
 };
 
+use crate::shuffle::columns::measure_decoded_rows;
 use crate::shuffle::message::{create_format_error, decode_message, encode_message};
 
 /// Rows of fewer bytes are hardly larger than their schema.
@@ -39,61 +41,79 @@ struct PackedColumn {
 
 /// Like [`encode_message`], with the columns of `rows` packed.
 pub(crate) fn encode_page(rows: Option<RecordBatch>, trailer: &impl Serialize) -> Result<Bytes> {
+    encode_vectors(rows.map(VectorBatch::from), trailer)
+}
+
+/// Like [`encode_page`]. The columns that have codes are sent as they are.
+pub(crate) fn encode_vectors(rows: Option<VectorBatch>, trailer: &impl Serialize) -> Result<Bytes> {
     let mut packed_columns = Vec::new();
-    let pack_batch = |rows: RecordBatch| {
-        if measure_batch(&rows) < MIN_PACKED_BYTES {
-            return compact_batch(&rows);
+    let pack_batch = |rows: VectorBatch| {
+        if measure_decoded_rows(&rows) < MIN_PACKED_BYTES {
+            return compact_batch(&rows.to_batch()?);
         }
-        let mut columns = rows.columns().to_vec();
-        for (index, column) in columns.iter_mut().enumerate() {
-            if let Some((packed, base)) = pack_column(column) {
-                let data_type = match std::mem::replace(column, packed).data_type() {
-                    DataType::List(element) => element.data_type().to_string(),
-                    other => other.to_string(),
-                };
-                packed_columns.push(PackedColumn { index, data_type, base });
-            }
+        let mut columns = Vec::new();
+        for (index, column) in rows.get_columns().iter().enumerate() {
+            let Some((packed, base)) = pack_column(column) else {
+                columns.push(column.to_array()?);
+                continue;
+            };
+            let data_type = match column.get_data_type() {
+                DataType::List(element) => element.data_type().to_string(),
+                other => other.to_string(),
+            };
+            packed_columns.push(PackedColumn { index, data_type, base });
+            columns.push(packed);
         }
-        compact_batch(&replace_columns(&rows, columns)?)
+        let schema = replace_types(rows.get_schema(), columns.iter().map(Array::data_type));
+        let options = RecordBatchOptions::new().with_row_count(Some(rows.get_row_count()));
+        compact_batch(&RecordBatch::try_new_with_options(schema, columns, &options)?)
     };
     let rows = rows.map(pack_batch).transpose()?;
     encode_message(&rows, &(packed_columns, trailer))
 }
 
 pub(crate) fn decode_page<T: DeserializeOwned>(message: Bytes) -> Result<(Vec<RecordBatch>, T)> {
+    let (batches, trailer) = decode_vectors(message)?;
+    Ok((batches.iter().map(VectorBatch::to_batch).try_collect()?, trailer))
+}
+
+/// Like [`decode_page`]. The codes stay in `message`.
+pub(crate) fn decode_vectors<T: DeserializeOwned>(message: Bytes) -> Result<(Vec<VectorBatch>, T)> {
     let (batches, (packed_columns, trailer)): (_, (Vec<PackedColumn>, T)) =
         decode_message(message)?;
-    if packed_columns.is_empty() {
-        return Ok((batches, trailer));
-    }
     let unpack_batch = |rows: &RecordBatch| {
-        let mut columns = rows.columns().to_vec();
+        let mut columns = rows.columns().iter().cloned().map(Vector::Plain).collect_vec();
         for PackedColumn { index, data_type, base } in &packed_columns {
-            let column = (columns.get_mut(*index))
+            let packed = (rows.columns().get(*index))
                 .ok_or_else(|| create_format_error(format!("column {index} is missing")))?;
-            *column = unpack_column(column, &data_type.parse()?, *base)?;
+            columns[*index] = unpack_column(packed, &data_type.parse()?, *base)?;
         }
-        replace_columns(rows, columns)
+        let schema = replace_types(rows.schema_ref(), columns.iter().map(Vector::get_data_type));
+        Result::<_>::Ok(VectorBatch::try_new(schema, columns, rows.num_rows())?)
     };
     Ok((batches.iter().map(unpack_batch).try_collect()?, trailer))
 }
 
 /// Returns the packed form of `column` and its [`PackedColumn::base`], if it has one.
-fn pack_column(column: &ArrayRef) -> Option<(ArrayRef, Option<i64>)> {
-    let vector = match column.data_type() {
+fn pack_column(column: &Vector) -> Option<(ArrayRef, Option<i64>)> {
+    let vector = match column.get_data_type() {
         DataType::Boolean | DataType::Float64 => return None,
         DataType::List(element) if has_integer_form(element.data_type()) => {
-            let lists = column.as_list::<i32>();
+            let lists = column.to_array().ok()?;
+            let lists = lists.as_list::<i32>();
             let [start, end] = [0, lists.len()].map(|row| lists.offsets()[row] as usize);
-            let (codes, base) = pack_column(&lists.values().slice(start, end - start))?;
+            let elements = Vector::Plain(lists.values().slice(start, end - start));
+            let (codes, base) = pack_column(&elements)?;
             return Some((replace_elements(lists, codes).ok()?, base));
         }
         // The tags and cells of routed rows, which are mostly zero.
-        DataType::UInt32 => Vector::from_array(&cast(column, &DataType::Int64).ok()?),
-        _ => Vector::from_array(column),
+        DataType::UInt32 => {
+            Vector::from_array(&cast(&column.to_array().ok()?, &DataType::Int64).ok()?)
+        }
+        _ => column.encode_values(),
     };
-    let CodedVector { codes, values, .. } = vector.as_coded()?;
-    with_codes!(codes, |codes| pack_codes(codes, values, column.nulls().cloned()))
+    let vector = vector.as_coded()?;
+    with_codes!(&vector.codes, |codes| pack_codes(codes, &vector.values, vector.list_nulls()))
 }
 
 fn pack_codes<C: Code<Arrow: arrow::datatypes::ArrowDictionaryKeyType>>(
@@ -111,26 +131,38 @@ fn pack_codes<C: Code<Arrow: arrow::datatypes::ArrowDictionaryKeyType>>(
     }
 }
 
-fn unpack_column(packed: &ArrayRef, data_type: &DataType, base: Option<i64>) -> Result<ArrayRef> {
+fn unpack_column(packed: &ArrayRef, data_type: &DataType, base: Option<i64>) -> Result<Vector> {
     if let Some(lists) = packed.as_list_opt() {
-        return replace_elements(lists, unpack_column(lists.values(), data_type, base)?);
+        let elements = unpack_column(lists.values(), data_type, base)?.to_array()?;
+        return replace_elements(lists, elements).map(Vector::Plain);
+    } else if *data_type == DataType::UInt32 {
+        let integers = unpack_column(packed, &DataType::Int64, base)?.to_array()?;
+        return Ok(Vector::Plain(cast(&integers, data_type)?));
     }
-    let coded_type = if *data_type == DataType::UInt32 { &DataType::Int64 } else { data_type };
-    let values = match (packed.data_type(), base) {
-        (DataType::Dictionary(_, value_type), None) => cast(packed, value_type)?,
-        (DataType::UInt8, Some(base)) => add_base::<u8>(packed, coded_type, base)?,
-        (DataType::UInt16, Some(base)) => add_base::<u16>(packed, coded_type, base)?,
-        (DataType::UInt32, Some(base)) => add_base::<u32>(packed, coded_type, base)?,
-        (DataType::UInt64, Some(base)) => add_base::<u64>(packed, coded_type, base)?,
-        (other, _) => return Err(create_format_error(format!("a packed column has type {other}"))),
+    let create_error =
+        || create_format_error(format!("a packed column has type {}", packed.data_type()));
+    let (codes, values) = match (packed.as_any_dictionary_opt(), base) {
+        (Some(dictionary), None) => {
+            let strings = dictionary.values().as_string_view_opt().ok_or_else(create_error)?;
+            (dictionary.keys(), Values::Strings(Arc::new(strings.clone())))
+        }
+        (None, Some(base)) => (packed.as_ref(), Values::Integers { base }),
+        _ => return Err(create_error()),
     };
-    Ok(cast(&values, data_type)?)
+    let codes = match codes.data_type() {
+        DataType::UInt8 => Codes::U8(get_codes(codes)),
+        DataType::UInt16 => Codes::U16(get_codes(codes)),
+        DataType::UInt32 => Codes::U32(get_codes(codes)),
+        DataType::UInt64 => Codes::U64(get_codes(codes)),
+        _ => return Err(create_error()),
+    };
+    let max_code = with_codes!(&codes, |codes| fold_values(codes, 0, Ord::max).widen());
+    let (data_type, has_nulls) = (data_type.clone(), packed.null_count() > 0);
+    Ok(Vector::Coded(CodedVector { data_type, codes, has_nulls, max_code, values }))
 }
 
-fn add_base<C: Code>(codes: &ArrayRef, data_type: &DataType, base: i64) -> Result<ArrayRef> {
-    let codes = codes.as_primitive::<C::Arrow>();
-    let get_integer = move |code: C| base.wrapping_add_unsigned(code.widen());
-    Ok(create_integer_array(data_type, codes.values(), codes.nulls().cloned(), get_integer)?)
+fn get_codes<C: Code>(codes: &dyn Array) -> ScalarBuffer<C> {
+    codes.as_primitive::<C::Arrow>().values().clone()
 }
 
 /// Returns lists of the same lengths as `lists`, which are filled from the start of `elements`.
@@ -145,14 +177,12 @@ fn replace_elements(lists: &ListArray, elements: ArrayRef) -> Result<ArrayRef> {
     )?))
 }
 
-/// Returns `rows` with other `columns`, which may have other types.
-fn replace_columns(rows: &RecordBatch, columns: Vec<ArrayRef>) -> Result<RecordBatch> {
-    let fields: Fields = std::iter::zip(rows.schema_ref().fields(), &columns)
-        .map(|(field, column)| Field::clone(field).with_data_type(column.data_type().clone()))
+/// Returns `schema` with other `types`.
+fn replace_types<'a>(schema: &Schema, types: impl Iterator<Item = &'a DataType>) -> SchemaRef {
+    let fields: Fields = std::iter::zip(schema.fields(), types)
+        .map(|(field, data_type)| Field::clone(field).with_data_type(data_type.clone()))
         .collect();
-    let schema = Schema::new_with_metadata(fields, rows.schema_ref().metadata().clone());
-    let options = RecordBatchOptions::new().with_row_count(Some(rows.num_rows()));
-    Ok(RecordBatch::try_new_with_options(schema.into(), columns, &options)?)
+    Schema::new_with_metadata(fields, schema.metadata().clone()).into()
 }
 
 #[cfg(test)]

@@ -11,13 +11,15 @@ use itertools::{Either, Itertools};
 use serde::{Deserialize, Serialize};
 use shoal_core::{AttemptId, QueryId};
 use shoal_planner::compact_batch;
+use shoal_vector::VectorBatch;
 
 use crate::ResultStore;
-use crate::batches::{concatenate_batches, measure_batch};
+use crate::batches::concatenate_batches;
 use crate::pool::disk_stalls::await_read;
+use crate::shuffle::columns::measure_decoded_rows;
 use crate::shuffle::message::create_format_error;
 use crate::shuffle::output::{BucketRange, Output, OutputPart, Slice};
-use crate::shuffle::packing::encode_page;
+use crate::shuffle::packing::encode_vectors;
 use crate::store::QueryStore;
 
 /// A larger page is encoded on a blocking thread, so that it does not delay other requests.
@@ -49,7 +51,7 @@ pub(crate) enum Trailer {
     Missing(Vec<AttemptId>),
 }
 
-pub(crate) type Page = (Vec<RecordBatch>, Trailer);
+pub(crate) type Page = (Vec<VectorBatch>, Trailer);
 
 /// Returns the first field of an encoded [`Request`].
 pub(crate) fn peek_query_id(request: &[u8]) -> Option<QueryId> {
@@ -64,8 +66,8 @@ pub(crate) async fn serve_fetch(
 ) -> Result<Bytes> {
     let request = postcard::from_bytes(request).map_err(create_format_error)?;
     let (batches, trailer) = read_page(store, results, request).await?;
-    let size_bytes: usize = batches.iter().map(measure_batch).sum();
-    let encode = move || encode_page(concatenate_batches(&batches)?, &trailer);
+    let size_bytes: usize = batches.iter().map(measure_decoded_rows).sum();
+    let encode = move || encode_vectors(VectorBatch::concat(&batches)?, &trailer);
     run_blocking_if(size_bytes > MAX_INLINE_PAGE_BYTES, encode).await
 }
 
@@ -96,8 +98,11 @@ pub(crate) async fn read_page(
         let source = Arc::clone(&source);
         run_blocking_if(is_spilled, move || {
             let slices = list_slices(&source.0, &source.1).take(slices.end).skip(slices.start);
-            let batches = slices.map(|slice| slice.read_batches()).flatten_ok();
-            if is_spilled { merge_slices(batches) } else { batches.collect() }
+            if !is_spilled {
+                return slices.map(|slice| slice.read_vectors()).flatten_ok().collect();
+            }
+            let batches = merge_slices(slices.map(|slice| slice.read_batches()).flatten_ok())?;
+            Ok(batches.into_iter().map(VectorBatch::from).collect_vec())
         })
     });
     let reads = try_join_all(reads);
@@ -171,6 +176,7 @@ mod tests {
     use arrow::array::StringViewArray;
 
     use super::*;
+    use crate::batches::measure_batch;
 
     #[test]
     fn merged_slices_do_not_keep_their_blocks() {

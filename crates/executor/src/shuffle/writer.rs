@@ -2,17 +2,18 @@
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch, UInt32Array};
-use arrow::compute::take;
+use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::UInt32Type;
 use datafusion::common::Result;
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::physical_expr::PhysicalExprRef;
-use shoal_core::check_preemption;
-use shoal_planner::{assign_buckets, compact_batch, compute_digest, map_columns};
+use datafusion::physical_expr::expressions::Column;
+use shoal_core::{TestSwitch, check_preemption};
+use shoal_planner::{assign_buckets, compute_digest};
+use shoal_vector::VectorBatch;
 
-use crate::batches::{BatchGroup, divide_batch};
 use crate::memory::{QueryMemory, create_reservation};
+use crate::shuffle::columns::{choose_forms, compact_rows, measure_decoded_rows};
 use crate::shuffle::output::{Chunk, Output};
 use crate::shuffle::spill::SpillFile;
 use crate::wrap_error;
@@ -66,11 +67,21 @@ pub(crate) struct OutputWriter {
     memory: Option<OutputMemory>,
     spill_file: Arc<SpillFile>,
     digest: Option<u64>,
-    pending: BatchGroup,
+    /// Whether columns are stored as codes where they have some.
+    keeps_codes: bool,
+    pending: PendingRows,
     output: Output,
     spilled_bytes: u64,
     /// Whether chunks are taken as they are flushed, so that they need no reservation.
     is_streaming: bool,
+}
+
+/// The rows of the next chunk.
+#[derive(Default)]
+struct PendingRows {
+    parts: Vec<VectorBatch>,
+    row_count: usize,
+    decoded_bytes: usize,
 }
 
 pub(crate) struct WrittenOutput {
@@ -94,6 +105,7 @@ impl OutputWriter {
             memory,
             spill_file,
             digest,
+            keeps_codes: false,
             pending,
             output,
             spilled_bytes,
@@ -106,10 +118,24 @@ impl OutputWriter {
         Self { digest: is_enabled.then_some(0), ..self }
     }
 
+    /// Stores columns as codes if `is_enabled`. That pays if the rows are not decoded at once.
+    pub(crate) fn with_codes(self, is_enabled: bool) -> Self {
+        Self { keeps_codes: is_enabled && !TestSwitch::NoFusion.is_enabled(), ..self }
+    }
+
     /// `partitioner` must be the same in all calls until the next [`Self::flush_chunk`].
     pub(crate) fn write_batch(
         &mut self,
         batch: RecordBatch,
+        partitioner: &Partitioner,
+    ) -> Result<()> {
+        self.write_vectors(batch.into(), partitioner)
+    }
+
+    /// Like [`Self::write_batch`].
+    pub(crate) fn write_vectors(
+        &mut self,
+        batch: VectorBatch,
         partitioner: &Partitioner,
     ) -> Result<()> {
         let chunk_bytes = match partitioner {
@@ -122,10 +148,16 @@ impl OutputWriter {
                 .clamp(MIN_CHUNK_ROW_COUNT, MAX_CHUNK_ROW_COUNT),
         };
         // A batch may repeat a long string by reference, which a chunk copies.
-        for rows in divide_batch(batch, chunk_bytes.max(SINGLE_BUCKET_CHUNK_BYTES)) {
-            self.pending.push(rows);
-            if self.pending.get_size_bytes() >= chunk_bytes
-                || self.pending.get_row_count() >= chunk_row_count
+        let part_count =
+            measure_decoded_rows(&batch).div_ceil(chunk_bytes.max(SINGLE_BUCKET_CHUNK_BYTES));
+        let part_row_count = batch.get_row_count().div_ceil(part_count.max(1));
+        for rows in batch.divide_rows(part_row_count.max(1)) {
+            let rows = choose_forms(&rows, self.keeps_codes)?;
+            self.pending.row_count += rows.get_row_count();
+            self.pending.decoded_bytes += measure_decoded_rows(&rows);
+            self.pending.parts.push(rows);
+            if self.pending.decoded_bytes >= chunk_bytes
+                || self.pending.row_count >= chunk_row_count
             {
                 check_preemption().map_err(wrap_error)?;
                 self.flush_chunk(partitioner)?;
@@ -135,12 +167,16 @@ impl OutputWriter {
     }
 
     pub(crate) fn flush_chunk(&mut self, partitioner: &Partitioner) -> Result<()> {
-        let Some(rows) = self.pending.take_concatenated()? else { return Ok(()) };
+        let parts = std::mem::take(&mut self.pending).parts;
+        let Some(rows) = VectorBatch::concat(&parts)? else { return Ok(()) };
+        drop(parts);
         let (rows, offsets) = partitioner.order_rows(rows, self.bucket_count)?;
-        self.digest =
-            self.digest.and_then(|sum| Some(sum.wrapping_add(compute_digest(&rows, &offsets)?)));
-        let rows = compact_batch(&rows)?;
-        let size_bytes = rows.get_array_memory_size();
+        if let Some(sum) = self.digest {
+            self.digest =
+                compute_digest(&rows.to_batch()?, &offsets).map(|it| sum.wrapping_add(it));
+        }
+        let rows = compact_rows(&rows)?;
+        let size_bytes = rows.get_memory_bytes();
         let mut chunk = Chunk::new(rows, offsets);
         let memory = self.memory.as_ref();
         if !self.is_streaming
@@ -158,6 +194,20 @@ impl OutputWriter {
         Ok(())
     }
 
+    /// Discards all rows, of which none may have been taken.
+    pub(crate) fn clear_rows(&mut self) {
+        self.free_memory();
+        (self.pending, self.output) = Default::default();
+        self.digest = self.digest.and(Some(0));
+    }
+
+    fn free_memory(&self) {
+        if let Some(OutputMemory { outputs, operators }) = &self.memory {
+            outputs.free();
+            operators.free();
+        }
+    }
+
     /// Returns the size of the chunks that have been flushed.
     pub(crate) fn get_size_bytes(&self) -> usize {
         self.output.estimate_encoded_bytes()
@@ -166,10 +216,7 @@ impl OutputWriter {
     /// Removes the chunks that have been flushed, and frees their reservation. The caller must take
     /// all later chunks too.
     pub(crate) fn take_output(&mut self) -> Output {
-        if let Some(OutputMemory { outputs, operators }) = &self.memory {
-            outputs.free();
-            operators.free();
-        }
+        self.free_memory();
         self.is_streaming = true;
         std::mem::take(&mut self.output)
     }
@@ -183,22 +230,23 @@ impl OutputWriter {
 
 impl Partitioner {
     /// Returns `rows` in the order of their buckets, and the offset of each bucket.
-    fn order_rows(
-        &self,
-        mut rows: RecordBatch,
-        bucket_count: u32,
-    ) -> Result<(RecordBatch, Vec<u32>)> {
-        let row_count = rows.num_rows();
+    fn order_rows(&self, rows: VectorBatch, bucket_count: u32) -> Result<(VectorBatch, Vec<u32>)> {
+        let (columns, row_count) = (rows.get_columns(), rows.get_row_count());
         match self {
             Self::Hash { keys, seed } => {
-                let keys = (keys.iter())
-                    .map(|key| key.evaluate(&rows)?.into_array(row_count))
-                    .collect::<Result<Vec<_>>>()?;
+                let evaluate_key = |key: &PhysicalExprRef| match key.downcast_ref::<Column>() {
+                    Some(column) => Ok(columns[column.index()].to_array()?),
+                    None => key.evaluate(&rows.to_batch()?)?.into_array(row_count),
+                };
+                let keys = keys.iter().map(evaluate_key).collect::<Result<Vec<_>>>()?;
                 let buckets = assign_buckets(&keys, row_count, bucket_count, *seed);
                 sort_by_bucket(&rows, &buckets, bucket_count)
             }
             Self::LastColumn => {
-                let buckets = rows.remove_column(rows.num_columns() - 1);
+                let (buckets, columns) = columns.split_last().expect("a column has the buckets");
+                let schema = rows.get_schema().project(&Vec::from_iter(0..columns.len()))?;
+                let rows = VectorBatch::try_new(schema.into(), columns.to_vec(), row_count)?;
+                let buckets = buckets.to_array()?;
                 sort_by_bucket(&rows, buckets.as_primitive::<UInt32Type>().values(), bucket_count)
             }
             Self::Fixed(bucket) => {
@@ -211,10 +259,10 @@ impl Partitioner {
 
 /// A counting sort.
 fn sort_by_bucket(
-    rows: &RecordBatch,
+    rows: &VectorBatch,
     buckets: &[u32],
     bucket_count: u32,
-) -> Result<(RecordBatch, Vec<u32>)> {
+) -> Result<(VectorBatch, Vec<u32>)> {
     let mut offsets = vec![0; bucket_count as usize + 1];
     for &bucket in buckets {
         offsets[bucket as usize + 1] += 1;
@@ -229,12 +277,13 @@ fn sort_by_bucket(
         indexes[*cursor as usize] = row as u32;
         *cursor += 1;
     }
-    let indexes = UInt32Array::from(indexes);
-    Ok((map_columns(rows, |column| Ok(take(column, &indexes, None)?))?, offsets))
+    Ok((rows.take_rows(&indexes.into())?, offsets))
 }
 
 #[cfg(test)]
 mod tests {
+    use arrow::array::UInt32Array;
+
     use super::*;
     use crate::memory::NodeMemory;
 

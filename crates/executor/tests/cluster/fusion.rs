@@ -223,7 +223,7 @@ async fn fuses_lookups_and_declines_the_rest() {
         (true, "select sum(1000 / id) from facts where id > 0"),
         (true, "select count(f.id) from facts f join dimension d on d.small = f.small"),
         (true, "select weight, count(*) from facts group by weight"),
-        (false, "select sum(id + 9000000000000000000) from facts"),
+        (true, "select sum(id + 9000000000000000000) from facts"),
         (false, "select count(id) from facts where random() < 2"),
     ];
     for (expected, sql) in cases {

@@ -99,6 +99,8 @@ pub(crate) struct Cluster {
     pub(crate) executors: Vec<Arc<Executor>>,
     /// The attempts of the last graph that ran.
     pub(crate) last_outputs: StageOutputs,
+    /// The stages among those that the result depends on. The others belong to alternative plans.
+    pub(crate) chosen_stages: Vec<usize>,
     /// For running unsplit plans, outside the executors.
     context: Arc<TaskContext>,
     metrics: PrometheusHandle,
@@ -148,6 +150,7 @@ impl Cluster {
             result_files,
             executors,
             last_outputs: Vec::new(),
+            chosen_stages: Vec::new(),
             context,
             metrics: recorder.handle(),
             random: StdRng::seed_from_u64(7),
@@ -222,6 +225,12 @@ impl Cluster {
         let PlanChoice::Result(root) = graph.choose_plan(count_rows) else {
             panic!("all stages ran")
         };
+        self.chosen_stages = vec![root as usize];
+        for (index, stage) in graph.stages.iter().enumerate().rev() {
+            if self.chosen_stages.contains(&index) {
+                self.chosen_stages.extend(stage.list_data_inputs().map(|it| it.stage as usize));
+            }
+        }
         let locations = outputs[root as usize].iter().map(|(location, _)| *location).collect();
         let parts = self.executors[0].read_result(QUERY_ID, graph.result_schema.clone(), locations);
         let parts: Vec<_> = parts.try_collect().await?;

@@ -17,3 +17,4 @@ mod stages;
 mod tables;
 mod tpch;
 mod uploads;
+mod vector_steps;

@@ -50,8 +50,8 @@ fn create_options(skew_handling: SkewHandling) -> SplitOptions {
 /// Returns the largest bucket of any stage, divided by the mean bucket of the largest stage.
 fn measure_imbalance(cluster: &Cluster) -> f64 {
     let (mut largest_bucket, mut largest_mean) = (0, 0);
-    for outputs in cluster.last_outputs.iter().filter(|outputs| outputs[0].1.bucket_bytes.len() > 1)
-    {
+    let stages = cluster.chosen_stages.iter().filter_map(|&stage| cluster.last_outputs.get(stage));
+    for outputs in stages.filter(|outputs| outputs[0].1.bucket_bytes.len() > 1) {
         let bucket_count = outputs[0].1.bucket_bytes.len();
         let add_outputs =
             |bucket| outputs.iter().map(move |(_, summary)| summary.bucket_bytes[bucket]).sum();

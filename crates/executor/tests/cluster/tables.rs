@@ -25,6 +25,8 @@ struct Table {
     name: String,
     schema: SchemaRef,
     splits: Vec<Split>,
+    /// The least and the greatest value of the first column, if the statistics have them.
+    bounds: Option<(i64, i64)>,
 }
 
 #[async_trait]
@@ -49,8 +51,15 @@ impl TableProvider for Table {
             None => self.schema(),
         };
         let row_count = self.splits.iter().map(|split| split.row_count as usize).sum();
-        let statistics =
+        let mut statistics =
             Statistics::new_unknown(&schema).with_num_rows(Precision::Inexact(row_count));
+        if let Some((min, max)) =
+            self.bounds.filter(|_| projection.is_none_or(|it| it.first() == Some(&0)))
+        {
+            let column = &mut statistics.column_statistics[0];
+            (column.min_value, column.max_value) =
+                (Precision::Inexact(min.into()), Precision::Inexact(max.into()));
+        }
         let spec = Arc::new(ScanSpec::new(&self.name, schema));
         Ok(Arc::new(TableScanExec::new(spec, None, self.splits.clone(), statistics)))
     }
@@ -97,8 +106,21 @@ impl Tables {
             Split::new(path.to_str().unwrap(), file.len() as u64, rows.num_rows() as u64)
         };
         let splits = (0..rows.num_rows()).step_by(file_row_count).map(write_file).collect();
-        let table = Table { name: name.into(), schema: rows.schema(), splits };
+        let table = Table { name: name.into(), schema: rows.schema(), splits, bounds: None };
         self.tables.insert(name.into(), Arc::new(table));
+    }
+
+    /// Like [`Self::add_table`], with statistics for the first column, which is a `bigint`.
+    pub(crate) fn add_table_with_bounds(
+        &mut self,
+        name: &str,
+        rows: &RecordBatch,
+        file_count: usize,
+    ) {
+        self.add_table(name, rows, file_count);
+        let values: &Int64Array = rows.column(0).as_any().downcast_ref().unwrap();
+        let table = Arc::get_mut(self.tables.get_mut(name).unwrap()).unwrap();
+        table.bounds = arrow::compute::min(values).zip(arrow::compute::max(values));
     }
 
     pub(crate) async fn plan_query(&self, sql: &str) -> PlannedQuery {

@@ -10,10 +10,10 @@ use crate::check_preemption;
 /// A list uses a bitmap if its range has at most this many integers for each element.
 const MAX_BITS_PER_VALUE: u128 = 128;
 /// A longer list is first partitioned by hash, once.
-const MAX_HASHED_LENGTH: usize = 16 << 10;
+const MAX_HASHED_LENGTH: usize = 8 << 10;
 const PARTITION_COUNT: usize = 256;
 /// Collisions, whose branches are mispredicted, are rare with this many buckets for each element.
-const BUCKETS_PER_VALUE: usize = 4;
+const BUCKETS_PER_VALUE: usize = 6;
 
 pub(super) trait Integer: ArrowNativeType + Ord + Into<i128> {
     #[inline(always)]
@@ -26,13 +26,19 @@ pub(super) trait Integer: ArrowNativeType + Ord + Into<i128> {
 
 impl<T: ArrowNativeType + Ord + Into<i128>> Integer for T {}
 
+#[derive(Default)]
+struct Scratch<T> {
+    bitmap: Vec<u32>,
+    buckets: Vec<T>,
+}
+
 /// List `i` has the `values` from `offsets[i]` to `offsets[i + 1]`, before and afterwards. The order
 /// within a list may change.
 pub(super) fn remove_duplicates<T: Integer>(
     values: &mut Vec<T>,
     offsets: &mut [i32],
 ) -> Result<()> {
-    let (mut scratch, mut start, mut kept_count) = (Vec::new(), 0, 0);
+    let (mut scratch, mut start, mut kept_count) = (Scratch::default(), 0, 0);
     for offset in &mut offsets[1..] {
         let end = *offset as usize;
         if start / MAX_HASHED_LENGTH != end / MAX_HASHED_LENGTH {
@@ -50,16 +56,20 @@ pub(super) fn remove_duplicates<T: Integer>(
 
 /// Moves the distinct elements of `list` to its start, and returns their number. So do the
 /// functions below.
-fn deduplicate_list<T: Integer>(list: &mut [T], scratch: &mut Vec<u32>) -> Result<usize> {
+fn deduplicate_list<T: Integer>(list: &mut [T], scratch: &mut Scratch<T>) -> Result<usize> {
     let [first, _, ..] = *list else { return Ok(list.len()) };
     let (min, max) = fold_values(list, (first, first), |(min, max), it| (min.min(it), max.max(it)));
     let span = max.into().abs_diff(min.into());
     if span < MAX_BITS_PER_VALUE * list.len() as u128 {
-        Ok(deduplicate_by_bitmap(list, min, clear_scratch(scratch, span as usize / 32 + 1)))
+        Ok(deduplicate_by_bitmap(
+            list,
+            min,
+            clear_bitmap(&mut scratch.bitmap, span as usize / 32 + 1),
+        ))
     } else if list.len() <= MAX_HASHED_LENGTH {
-        Ok(deduplicate_by_hash(list, scratch))
+        Ok(deduplicate_by_hash(list, &mut scratch.buckets))
     } else {
-        deduplicate_by_partition(list, scratch)
+        deduplicate_by_partition(list, &mut scratch.buckets)
     }
 }
 
@@ -76,28 +86,27 @@ fn deduplicate_by_bitmap<T: Integer>(list: &mut [T], min: T, bitmap: &mut [u32])
     kept_count
 }
 
-fn deduplicate_by_hash<T: Integer>(list: &mut [T], scratch: &mut Vec<u32>) -> usize {
-    // A bucket is 0, or the index of a kept element plus 1.
-    let buckets = clear_scratch(scratch, (BUCKETS_PER_VALUE * list.len()).next_power_of_two());
-    let (index_mask, mut kept_count) = (buckets.len() - 1, 0);
-    for index in 0..list.len() {
+/// Only a collision takes a branch. The first element marks the empty buckets.
+fn deduplicate_by_hash<T: Integer>(list: &mut [T], buckets: &mut Vec<T>) -> usize {
+    let Some(&first) = list.first() else { return 0 };
+    buckets.clear();
+    buckets.resize((BUCKETS_PER_VALUE * list.len()).next_power_of_two(), first);
+    let (index_mask, buckets, mut kept_count) = (buckets.len() - 1, &mut buckets[..], 1);
+    for index in 1..list.len() {
         let value = list[index];
-        for probe in (value.compute_hash() >> 24) as usize.. {
-            let bucket = &mut buckets[probe & index_mask];
-            if *bucket == 0 {
-                list[kept_count] = value;
-                kept_count += 1;
-                *bucket = kept_count as u32;
-                break;
-            } else if list[*bucket as usize - 1] == value {
-                break;
-            }
+        let mut probe = (value.compute_hash() >> 24) as usize & index_mask;
+        // Without `black_box`, each of the two tests would be a branch.
+        while std::hint::black_box((buckets[probe] != value) & (buckets[probe] != first)) {
+            probe = (probe + 1) & index_mask;
         }
+        list[kept_count] = value;
+        kept_count += usize::from(buckets[probe] != value);
+        buckets[probe] = value;
     }
     kept_count
 }
 
-fn deduplicate_by_partition<T: Integer>(list: &mut [T], scratch: &mut Vec<u32>) -> Result<usize> {
+fn deduplicate_by_partition<T: Integer>(list: &mut [T], buckets: &mut Vec<T>) -> Result<usize> {
     let partitions = map_values(list, |value| (value.compute_hash() >> 56) as u8);
     let mut cursors = [0; PARTITION_COUNT];
     partitions.iter().for_each(|&partition| cursors[usize::from(partition)] += 1);
@@ -111,17 +120,17 @@ fn deduplicate_by_partition<T: Integer>(list: &mut [T], scratch: &mut Vec<u32>) 
     let (mut start, mut kept_count) = (0, 0);
     for end in cursors {
         check_preemption()?;
-        let length = deduplicate_by_hash(&mut partitioned[start..end], scratch);
+        let length = deduplicate_by_hash(&mut partitioned[start..end], buckets);
         list[kept_count..][..length].copy_from_slice(&partitioned[start..][..length]);
         (start, kept_count) = (end, kept_count + length);
     }
     Ok(kept_count)
 }
 
-fn clear_scratch(scratch: &mut Vec<u32>, length: usize) -> &mut [u32] {
-    scratch.clear();
-    scratch.resize(length, 0);
-    scratch
+fn clear_bitmap(bitmap: &mut Vec<u32>, length: usize) -> &mut [u32] {
+    bitmap.clear();
+    bitmap.resize(length, 0);
+    bitmap
 }
 
 #[cfg(test)]

@@ -11,7 +11,10 @@ use datafusion::common::Result;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::GroupsAccumulatorAdapter;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
+use shoal_vector::Vector;
+use shoal_vector::loops::map_values;
 
+use super::seen_values::SeenValues;
 use super::strings::StringExtrema;
 use super::{Assignment, SPARE_ENTRY_COUNT, create_list_accumulator};
 use crate::program::Operand;
@@ -55,6 +58,8 @@ pub(super) struct GeneralAccumulator<'a> {
     accumulator: Box<dyn GroupsAccumulator>,
     arguments: &'a [Operand],
     filter: Option<&'a Operand>,
+    /// Set if only the first row with each value in a group matters.
+    seen_values: Option<SeenValues>,
 }
 
 impl<'a> GeneralAccumulator<'a> {
@@ -63,7 +68,12 @@ impl<'a> GeneralAccumulator<'a> {
         arguments: &'a [Operand],
         filter: Option<&'a Operand>,
     ) -> Result<Self> {
-        Ok(Self { accumulator: create_groups_accumulator(function)?, arguments, filter })
+        let is_set = function.is_distinct()
+            && filter.is_none()
+            && create_list_accumulator(function).is_some();
+        let (accumulator, seen_values) =
+            (create_groups_accumulator(function)?, is_set.then(SeenValues::default));
+        Ok(Self { accumulator, arguments, filter, seen_values })
     }
 
     pub(super) fn add_rows(
@@ -72,18 +82,34 @@ impl<'a> GeneralAccumulator<'a> {
         assignment: &Assignment,
         group_count: usize,
     ) -> Result<()> {
-        let indices = rows.get_selection().list_indices();
-        let evaluate = |operand| Ok(rows.evaluate(operand)?.take_rows(&indices)?.to_array()?);
-        let arguments = self.arguments.iter().map(evaluate).collect::<Result<Vec<_>>>()?;
-        let filter = self.filter.map(evaluate).transpose()?;
+        let arguments = self.arguments.iter().map(|argument| rows.evaluate(argument));
+        let (arguments, mut selection) =
+            (arguments.collect::<Result<Vec<_>>>()?, rows.get_selection().clone());
+        if let Some(seen_values) = &mut self.seen_values {
+            let entries = match assignment {
+                Assignment::Single(entry) => {
+                    let entry = *entry as u32;
+                    &map_values(&selection.get_mask(), move |it| u32::from(it) * entry)
+                }
+                Assignment::Each(entries) => entries,
+            };
+            let entry_count = SPARE_ENTRY_COUNT as usize + group_count;
+            seen_values.drop_repeated_rows(&arguments[0], entries, entry_count, &mut selection);
+        }
+        let indices = selection.list_indices();
+        let decode = |vector: &Vector| match selection.is_full() {
+            true => vector.to_array(),
+            false => vector.take_rows(&indices)?.to_array(),
+        };
+        let arguments = arguments.iter().map(decode).collect::<Result<Vec<_>, _>>()?;
+        let filter =
+            self.filter.map(|it| Result::<_>::Ok(decode(&rows.evaluate(it)?)?)).transpose()?;
         let get_group = |entry: usize| entry - SPARE_ENTRY_COUNT as usize;
         let groups: Vec<_> = match assignment {
             Assignment::Single(entry) => vec![get_group(*entry); indices.get_count()],
-            Assignment::Each(entries) => indices
-                .gather_from(entries)
-                .into_iter()
-                .map(|entry| get_group(entry as usize))
-                .collect(),
+            Assignment::Each(entries) => {
+                map_values(&indices.gather_from(entries), move |entry| get_group(entry as usize))
+            }
         };
         // Without a filter, an accumulator may assume that each of its groups has had a row.
         let select_all = || BooleanArray::new(BooleanBuffer::new_set(groups.len()), None);
@@ -92,7 +118,7 @@ impl<'a> GeneralAccumulator<'a> {
     }
 
     pub(super) fn get_memory_bytes(&self) -> usize {
-        self.accumulator.size()
+        self.accumulator.size() + self.seen_values.as_ref().map_or(0, SeenValues::get_memory_bytes)
     }
 
     /// `groups` ascend.

@@ -18,7 +18,7 @@ use datafusion::common::{Result, internal_err, resources_err};
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use shoal_vector::has_integer_form;
-use shoal_vector::loops::map_values;
+use shoal_vector::loops::{fold_pairs, map_values};
 
 use super::deduplication::{Integer, remove_duplicates};
 use super::general::convert_rows_to_states;
@@ -29,6 +29,8 @@ use crate::dictionary::Dictionary;
 /// many as the last removal left.
 const MIN_COMPACTED_VALUE_COUNT: usize = 1 << 20;
 const GROWTH_FACTOR: usize = 4;
+/// Rows of one group, such as a time bucket, are copied together if they come in runs of this length.
+const MIN_MEAN_RUN_LENGTH: usize = 16;
 
 /// Returns an accumulator for `function`, if this module has one.
 pub fn create_list_accumulator(
@@ -267,7 +269,17 @@ impl<T: Integer> GroupsAccumulator for ValueLists<T> {
             retain_rows(&mut columns, &validity)?;
         }
         let [values, groups] = columns;
-        self.add_chunk(&values, groups.as_primitive::<UInt32Type>().values().clone(), None)
+        let groups = groups.as_primitive::<UInt32Type>().values();
+        let later_groups = groups.get(1..).unwrap_or_default();
+        let change_count = fold_pairs(groups, later_groups, 0, |count, group, next| {
+            count + u32::from(group != next)
+        });
+        if change_count as usize * MIN_MEAN_RUN_LENGTH >= groups.len() {
+            return self.add_chunk(&values, groups.clone(), None);
+        }
+        let runs = groups.chunk_by(|group, next| group == next);
+        let (groups, lengths): (Vec<_>, _) = runs.map(|run| (run[0], run.len() as u32)).unzip();
+        self.add_chunk(&values, groups.into(), Some(lengths))
     }
 
     fn merge_batch(

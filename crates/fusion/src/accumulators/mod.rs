@@ -7,6 +7,7 @@ mod float_sums;
 mod general;
 mod lists;
 mod native;
+mod seen_values;
 mod strings;
 
 use std::borrow::Cow;
@@ -18,19 +19,25 @@ use arrow::array::{ArrayRef, Int64Array};
 use arrow::datatypes::FieldRef;
 use datafusion::common::Result;
 use shoal_core::QueryAccount;
-use shoal_vector::loops::map_values;
+use shoal_vector::loops::{map_values, prefetch_element};
 use shoal_vector::{Code, Selection, with_codes};
 
 use self::general::GeneralAccumulator;
 pub use self::general::create_groups_accumulator;
 pub use self::lists::create_list_accumulator;
 use self::native::NativeAccumulator;
+pub(crate) use self::native::{convert_to_states, rank_floats};
 use crate::program::{Aggregate, Operand};
 use crate::rows::Rows;
 use crate::{check_preemption, create_fallback_error};
 
 /// The rows that are not selected update these entries, which spares the loops a branch.
 pub(crate) const SPARE_ENTRY_COUNT: u32 = 8;
+
+/// Larger states miss the CPU's second-level cache. The updates of a frequent group wait for each
+/// other, and so keep the CPU from loading later states early enough by itself.
+const MAX_CACHED_STATE_BYTES: usize = 512 << 10;
+const PREFETCH_DISTANCE: usize = 64;
 
 pub(crate) enum Assignment {
     /// All selected rows have this entry.
@@ -204,12 +211,21 @@ impl<'a> Accumulators<'a> {
 
 /// Updates the state at each of `entries` with the corresponding one of `values`.
 #[inline(never)]
-fn scatter<S: Copy, T: Copy>(
+pub(crate) fn scatter<S: Copy, T: Copy>(
     states: &mut [S],
     entries: &[u32],
     values: &[T],
     update: impl Fn(S, T) -> S,
 ) {
+    if size_of_val(states) > MAX_CACHED_STATE_BYTES {
+        let later_entries = entries.iter().skip(PREFETCH_DISTANCE).chain(std::iter::repeat(&0));
+        for ((&entry, &value), &later_entry) in zip(zip(entries, values), later_entries) {
+            prefetch_element(states, later_entry as usize);
+            let state = &mut states[entry as usize];
+            *state = update(*state, value);
+        }
+        return;
+    }
     let mut update_states = |entries: &[u32], values: &[T]| {
         for (&entry, &value) in zip(entries, values) {
             let state = &mut states[entry as usize];

@@ -18,7 +18,8 @@ use shoal_vector::{
 use super::float_sums::FloatSums;
 use super::{Assignment, UsedGroups, scatter};
 use crate::create_fallback_error;
-use crate::program::NativeFunction;
+use crate::program::{Aggregate, NativeFunction};
+use crate::rows::Rows;
 
 pub(super) struct NativeAccumulator {
     function: NativeFunction,
@@ -73,7 +74,7 @@ impl NativeAccumulator {
         match (&mut self.state, &vector.values) {
             (State::None, _) => {}
             (State::IntegerSums(sums), &Values::Integers { base }) => {
-                sums.add_values(vector, base, &input, entry_count)?
+                sums.add_values(vector, base, &input, entry_count)
             }
             (State::FloatSums(sums), Values::Floats(values)) => {
                 sums.add_values(vector, values, selection, assignment, entry_count);
@@ -150,9 +151,29 @@ impl NativeAccumulator {
     }
 }
 
+/// Returns the state of `aggregate` for each of `rows` as a group of its own. It must be one integer of
+/// `data_type`.
+pub(crate) fn convert_to_states(
+    aggregate: &Aggregate,
+    rows: &Rows,
+    data_type: &DataType,
+) -> Result<ArrayRef> {
+    let Aggregate::Native(function, argument) = aggregate else {
+        return Ok(Arc::new(Int64Array::from(vec![1; rows.get_selection().get_row_count()])));
+    };
+    let Vector::Coded(vector) = rows.evaluate(argument)? else {
+        return Err(create_fallback_error("an argument has no coded form"));
+    };
+    if *function == NativeFunction::Count {
+        let counts = with_codes!(&vector.codes, |codes| map_values(codes, |it| i64::from(it != 0)));
+        return Ok(Arc::new(Int64Array::from(counts)));
+    }
+    Ok(Vector::Coded(CodedVector { data_type: data_type.clone(), ..vector }).to_array()?)
+}
+
 /// Returns integers from a base of `i64::MIN` that are in the total order of `floats`, which are the
 /// values of `vector`.
-fn rank_floats(vector: &CodedVector, floats: &[f64]) -> CodedVector {
+pub(crate) fn rank_floats(vector: &CodedVector, floats: &[f64]) -> CodedVector {
     // The only float whose code would be 0 is a NaN, and so is the next one.
     let mut ranks = map_values(floats, |float| {
         invert_negative(float.to_bits() as i64).abs_diff(i64::MIN).max(1)
@@ -187,18 +208,19 @@ struct IntegerSums {
 }
 
 impl IntegerSums {
-    fn add_values(
-        &mut self,
-        vector: &CodedVector,
-        base: i64,
-        input: &Input,
-        entry_count: usize,
-    ) -> Result<()> {
+    fn add_values(&mut self, vector: &CodedVector, base: i64, input: &Input, entry_count: usize) {
         let max_magnitude =
             base.unsigned_abs().max(base.wrapping_add_unsigned(vector.max_code).unsigned_abs());
         let bound = max_magnitude.saturating_mul(vector.codes.get_count() as u64);
         if bound > i64::MAX as u64 {
-            return Err(create_fallback_error("the sum of one segment may exceed 64 bits"));
+            self.recent.resize(entry_count, 0);
+            self.totals.resize(entry_count, 0);
+            return with_codes!(&vector.codes, |codes| {
+                let decode = move |code| {
+                    if code == 0 { 0 } else { i128::from(base) + i128::from(Code::widen(code)) }
+                };
+                input.reduce(&mut self.totals, codes, 0, decode, i128::wrapping_add)
+            });
         }
         if self.recent_bound + bound > i64::MAX as u64 {
             self.move_to_totals();
@@ -206,7 +228,6 @@ impl IntegerSums {
         self.recent_bound += bound;
         self.recent.resize(entry_count, 0);
         input.reduce_integers(&mut self.recent, vector, base, 0, i64::wrapping_add);
-        Ok(())
     }
 
     fn move_to_totals(&mut self) {
@@ -265,13 +286,13 @@ impl Input<'_> {
         });
     }
 
-    fn reduce<C: Code>(
+    fn reduce<C: Code, S: Copy>(
         &self,
-        states: &mut [i64],
+        states: &mut [S],
         codes: &[C],
-        identity: i64,
-        decode: impl Fn(C) -> i64 + Copy,
-        combine: impl Fn(i64, i64) -> i64 + Copy,
+        identity: S,
+        decode: impl Fn(C) -> S + Copy,
+        combine: impl Fn(S, S) -> S + Copy,
     ) {
         match self.assignment {
             Assignment::Single(entry) => {

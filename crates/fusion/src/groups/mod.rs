@@ -18,7 +18,7 @@ use shoal_vector::KeyTable;
 
 pub(crate) use self::sets::GroupingSets;
 use self::slots::SlotLayout;
-use crate::accumulators::{Accumulators, Assignment, SPARE_ENTRY_COUNT};
+use crate::accumulators::{Accumulators, Assignment, SPARE_ENTRY_COUNT, convert_to_states};
 use crate::keys::{IntegerKey, KeyEncoder};
 use crate::program::Aggregation;
 use crate::rows::Rows;
@@ -30,6 +30,8 @@ const MAX_HASHED_GROUP_COUNT: usize = 480 << 10;
 /// repeated a key. Random keys would then have millions of values.
 const MIN_UNIQUE_ROW_COUNT: usize = 48 << 10;
 const ROWS_PER_REPETITION: usize = 128;
+/// The same if all states are integers, whose rows cost less to shuffle than to look up.
+const ROWS_PER_INTEGER_REPETITION: usize = 16;
 /// The columns of this many groups fit the CPU's second-level cache.
 const EMITTED_GROUP_COUNT: usize = 16 << 10;
 /// The groups are held until the attempt ends, whereas DataFusion can stream them.
@@ -145,8 +147,12 @@ impl<'a> Groups<'a> {
         let hashed_count = self.hashed.as_ref().map_or(0, |(table, _)| table.get_group_count());
         let group_count =
             self.encoders.iter().map(KeyEncoder::get_id_count).fold(hashed_count, usize::max);
+        let rows_per_repetition = match self.aggregation.has_integer_states() {
+            true if hashed_count == group_count => ROWS_PER_INTEGER_REPETITION,
+            _ => ROWS_PER_REPETITION,
+        };
         if group_count >= MIN_UNIQUE_ROW_COUNT
-            && group_count + group_count / ROWS_PER_REPETITION >= self.input_row_count
+            && group_count + group_count / rows_per_repetition >= self.input_row_count
         {
             self.ungrouped = Some(Vec::new());
         }
@@ -197,11 +203,18 @@ impl<'a> Groups<'a> {
         let keys =
             self.key_indices.iter().map(|&index| Ok(rows.evaluate(&keys[index])?.to_array()?));
         let keys = keys.collect::<Result<Vec<_>>>()?;
-        let groups = Vec::from_iter(0..row_count as u32);
-        let entries = groups.iter().map(|group| SPARE_ENTRY_COUNT + group).collect();
-        let mut accumulators = Accumulators::new(aggregates, 1)?;
-        accumulators.add_rows(&rows, &Assignment::Each(entries), row_count)?;
-        let states = accumulators.finish(&groups, state_fields)?;
+        let states = if self.aggregation.has_integer_states() {
+            let states = zip(aggregates, state_fields);
+            states
+                .map(|(it, field)| convert_to_states(it, &rows, field.data_type()))
+                .try_collect()?
+        } else {
+            let groups = Vec::from_iter(0..row_count as u32);
+            let entries = groups.iter().map(|group| SPARE_ENTRY_COUNT + group).collect();
+            let mut accumulators = Accumulators::new(aggregates, 1)?;
+            accumulators.add_rows(&rows, &Assignment::Each(entries), row_count)?;
+            accumulators.finish(&groups, state_fields)?
+        };
         self.result_row_count += row_count;
         self.result_bytes +=
             keys.iter().chain(&states).map(|it| it.get_array_memory_size()).sum::<usize>();

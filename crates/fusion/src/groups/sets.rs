@@ -1,21 +1,29 @@
 //! Aggregates by each grouping set that no other one contains. A plain `GROUP BY` has one set.
 //!
-//! A coarser set repeats the states of a finer one with some keys set to NULL, and the final
-//! aggregate merges them. A `ROLLUP` or a `CUBE` thus takes one pass over the rows.
+//! A coarser set repeats the states of a finer one with some keys set to NULL, and merges
+//! them if they are many. A `ROLLUP` or a `CUBE` thus takes one pass over the rows.
 
 use std::cmp::Reverse;
 use std::iter::zip;
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, new_null_array};
 use arrow::datatypes::SchemaRef;
+use arrow::error::ArrowError;
 use datafusion::common::{Result, ScalarValue};
+use datafusion::execution::memory_pool::MemoryReservation;
+use shoal_vector::VectorBatch;
 
-use super::{EmittedGroups, Groups};
+use super::{EMITTED_GROUP_COUNT, EmittedGroups, Groups};
 use crate::program::Aggregation;
 use crate::rows::Rows;
-use crate::{Sink, check_preemption};
+use crate::{Sink, VectorStep, check_preemption};
+
+/// Fewer rows of a derived set cost less to shuffle than to merge first.
+const MIN_MERGED_ROW_COUNT: usize = 1024;
 
 pub(crate) struct GroupingSets<'a> {
+    /// For merging the rows of derived sets.
+    reservation: MemoryReservation,
     aggregation: &'a Aggregation,
     schema: &'a SchemaRef,
     /// The groups of each finest set, and the sets that are derived from them.
@@ -23,7 +31,11 @@ pub(crate) struct GroupingSets<'a> {
 }
 
 impl<'a> GroupingSets<'a> {
-    pub(crate) fn new(aggregation: &'a Aggregation, schema: &'a SchemaRef) -> Self {
+    pub(crate) fn new(
+        aggregation: &'a Aggregation,
+        schema: &'a SchemaRef,
+        reservation: MemoryReservation,
+    ) -> Self {
         let mut sets: Vec<_> = aggregation.sets.iter().map(Vec::as_slice).collect();
         sets.sort_by_key(|set| Reverse(set.len()));
         let mut passes: Vec<(Groups, Vec<_>)> = Vec::new();
@@ -35,7 +47,21 @@ impl<'a> GroupingSets<'a> {
                 None => passes.push((Groups::new(aggregation, set), vec![set])),
             }
         }
-        Self { aggregation, schema, passes }
+        Self { reservation, aggregation, schema, passes }
+    }
+
+    /// Returns one row for each group of a derived set, if `rows` are many and can be merged.
+    fn merge_rows(&self, rows: &[RecordBatch]) -> Option<Vec<RecordBatch>> {
+        let row_count: usize = rows.iter().map(RecordBatch::num_rows).sum();
+        let step = self.aggregation.merge.as_ref().filter(|_| row_count >= MIN_MERGED_ROW_COUNT)?;
+        let encode_rows = |rows: &RecordBatch| {
+            VectorBatch::from(rows.clone())
+                .map_columns(|it| Ok::<_, ArrowError>(it.encode_values()))
+        };
+        let parts: Vec<_> = rows.iter().map(encode_rows).collect::<Result<_, _>>().ok()?;
+        let rows = VectorStep::collect_input(&parts, self.schema, &self.reservation).ok()?;
+        let groups = step.run(&rows, &self.reservation).ok()?;
+        groups.divide_rows(EMITTED_GROUP_COUNT).map(|it| it.to_batch().ok()).collect()
     }
 
     /// Returns `groups`, which have the keys at `key_indices`, as rows of `set`.
@@ -81,11 +107,13 @@ impl Sink for GroupingSets<'_> {
         let mut batches = Vec::new();
         for (groups, sets) in std::mem::take(&mut self.passes) {
             let key_indices = groups.key_indices;
-            for groups in groups.finish(self.schema)? {
-                for set in &sets {
-                    check_preemption()?;
-                    batches.push(self.create_batch(&groups, key_indices, set)?);
-                }
+            let parts = groups.finish(self.schema)?;
+            for set in sets {
+                check_preemption()?;
+                let rows = parts.iter().map(|groups| self.create_batch(groups, key_indices, set));
+                let rows = rows.collect::<Result<Vec<_>>>()?;
+                let merged = (set.len() < key_indices.len()).then(|| self.merge_rows(&rows));
+                batches.extend(merged.flatten().unwrap_or(rows));
             }
         }
         if batches.is_empty()

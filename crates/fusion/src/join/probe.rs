@@ -12,13 +12,14 @@ use datafusion::common::{JoinSide, JoinType, Result};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::physical_expr::PhysicalExprRef;
+use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::joins::utils::{ColumnIndex, build_join_schema};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use shoal_vector::{Codes, Selection, Vector};
+use shoal_vector::{Codes, Selection, Vector, VectorBatch};
 
 use super::intervals::{Candidates, IntervalBounds};
 use super::{JoinTable, Matches, TableSpec};
@@ -48,8 +49,9 @@ struct Layout {
 
 impl BatchJoin {
     /// Fails if `join` is not supported. Its inputs are not used, and its limit is not applied.
-    pub fn compile(join: &HashJoinExec) -> Result<Self> {
-        Self::compile_parts(&JoinParts::from_hash_join(join)?, &join.schema())
+    /// If it `encodes_strings`, even distinct strings get a dictionary, by whose codes rows can be grouped.
+    pub fn compile(join: &HashJoinExec, encodes_strings: bool) -> Result<Self> {
+        Self::compile_parts(&JoinParts::from_hash_join(join)?, &join.schema(), encodes_strings)
     }
 
     /// Compiles a nested-loop join. Fails unless `condition`, which is equivalent to its filter, bounds
@@ -62,7 +64,7 @@ impl BatchJoin {
         let IntervalBounds { build: [lower, upper], probe } =
             (parts.filter.and_then(|filter| IntervalBounds::find(filter, condition)))
                 .ok_or_else(|| create_fallback_error("a join's condition is not a range"))?;
-        let mut join = Self::compile_parts(&parts, &plan.schema())?;
+        let mut join = Self::compile_parts(&parts, &plan.schema(), false)?;
         let table = &mut join.table;
         table.interval_attributes = Some([
             table.add_attribute(&lower, Usage::Value)?,
@@ -71,7 +73,7 @@ impl BatchJoin {
         Ok(Self { probe_keys: probe.into(), ..join })
     }
 
-    fn compile_parts(join: &JoinParts, schema: &SchemaRef) -> Result<Self> {
+    fn compile_parts(join: &JoinParts, schema: &SchemaRef, encodes_strings: bool) -> Result<Self> {
         use JoinType::*;
         let (returns_pairs, single_build_rows, single_probe_rows) = match join.join_type {
             Inner => (true, None, None),
@@ -85,8 +87,10 @@ impl BatchJoin {
         let mut table = TableSpec::new(join)?;
         let mut create_layout = |schema: &SchemaRef, mut columns: Vec<ColumnIndex>| {
             for column in columns.iter_mut().filter(|it| it.side == JoinSide::Left) {
-                column.index =
-                    table.add_attribute(&create_columns([column.index])[0], Usage::Value)?;
+                let is_string = join.build.schema().field(column.index).data_type().is_string();
+                let usage =
+                    if encodes_strings && is_string { Usage::GroupKey } else { Usage::Value };
+                column.index = table.add_attribute(&create_columns([column.index])[0], usage)?;
             }
             Result::<_>::Ok(Layout { schema: Arc::clone(schema), columns })
         };
@@ -130,6 +134,35 @@ impl BatchJoin {
         reservation: &MemoryReservation,
     ) -> Result<Arc<JoinTable>> {
         self.table.build_table(batches, reservation).map(Arc::new)
+    }
+
+    /// Returns the join of `table` and `rows`, without decoding either. It fails unless this is an inner
+    /// or a right join without a filter, in which no row has several matches.
+    pub fn probe_vectors(&self, table: &JoinTable, rows: &VectorBatch) -> Result<VectorBatch> {
+        let is_lookup = self.returns_pairs && self.single_build_rows.is_none();
+        if !is_lookup || self.filter.is_some() || table.index.has_duplicates() {
+            return Err(create_fallback_error("a join is not a lookup of one row"));
+        }
+        let find_key = |key: &PhysicalExprRef| match key.downcast_ref::<Column>() {
+            Some(column) => Ok(rows.get_columns()[column.index()].encode_values()),
+            None => Err(create_fallback_error("a join key is not a column")),
+        };
+        let keys: Vec<_> = self.probe_keys.iter().map(find_key).try_collect()?;
+        let mut build_rows = table.index.find_rows(&keys, rows.get_row_count())?;
+        let (mut rows, mut selection) = (rows.clone(), Selection::new(rows.get_row_count()));
+        if self.single_probe_rows.is_none() {
+            selection.retain_codes(&build_rows, 1..=u64::MAX);
+        }
+        if !selection.is_full() {
+            let indices = selection.list_indices();
+            (rows, build_rows) = (rows.take_rows(&indices)?, build_rows.take_rows(&indices));
+        }
+        let columns = self.output.columns.iter().map(|&ColumnIndex { side, index }| match side {
+            JoinSide::Left => table.attributes[index].take_rows(&build_rows),
+            _ => Ok(rows.get_columns()[index].clone()),
+        });
+        let schema = Arc::clone(&self.output.schema);
+        Ok(VectorBatch::try_new(schema, columns.try_collect()?, rows.get_row_count())?)
     }
 
     /// Returns the join of `table` and `input`, at most `batch_size` pairs at a time.

@@ -16,7 +16,8 @@ pub fn compact_batch(batch: &RecordBatch) -> Result<RecordBatch> {
     map_columns(batch, compact_column)
 }
 
-fn compact_column(column: &ArrayRef) -> Result<ArrayRef> {
+/// Like [`compact_batch`], for one column.
+pub fn compact_column(column: &ArrayRef) -> Result<ArrayRef> {
     Ok(match column.data_type() {
         DataType::Utf8View => Arc::new(column.as_string_view().gc()),
         DataType::BinaryView => Arc::new(column.as_binary_view().gc()),

@@ -10,6 +10,7 @@ use datafusion::common::{Result, internal_err};
 use datafusion::execution::TaskContext;
 use futures::{StreamExt, TryStreamExt, stream};
 use shoal_core::StageInput;
+use shoal_vector::VectorBatch;
 
 use super::{BatchStream, OperatorExec, StreamOperator, cast_batch};
 use crate::PlanRef;
@@ -28,6 +29,8 @@ const MAX_BATCH_BYTES: usize = 8 << 20;
 pub enum RowSource {
     /// The rows are in memory.
     Loaded(Arc<[RecordBatch]>),
+    /// The rows are in memory, and are decoded as they are read.
+    Coded(Arc<[VectorBatch]>),
     /// The rows are too many for memory. The function starts to read them.
     Streamed(Arc<dyn Fn() -> BatchStream + Send + Sync>),
 }
@@ -52,6 +55,13 @@ impl RowSource {
                 let batches = Arc::clone(batches);
                 stream::iter((0..batches.len()).map(move |index| Ok(batches[index].clone())))
                     .boxed()
+            }
+            Self::Coded(parts) => {
+                batch_size = batch_size.min(parts.iter().map(VectorBatch::get_row_count).sum());
+                let parts = Arc::clone(parts);
+                let parts = (0..parts.len()).map(move |index| parts[index].clone());
+                let slices = parts.flat_map(move |part| part.divide_rows(batch_size.max(1)));
+                stream::iter(slices).map(|slice| Ok(slice.to_batch()?)).boxed()
             }
         };
         // One large slice would complete many batches before `shrink_batch` sees the first.
@@ -131,6 +141,14 @@ impl Exchange {
     /// Returns the edge that this leaf reads.
     pub fn get_input(&self) -> StageInput {
         self.input
+    }
+
+    /// Returns the rows, if they are in memory as vectors.
+    pub fn get_vectors(&self) -> Option<&Arc<[VectorBatch]>> {
+        match &self.rows {
+            Some(RowSource::Coded(parts)) => Some(parts),
+            _ => None,
+        }
     }
 
     /// Returns whether the rows are fetched during each execution.

@@ -10,6 +10,7 @@ mod positional_window;
 mod sizes;
 mod specialization;
 pub(crate) mod transform;
+mod vector_steps;
 pub(crate) mod write;
 
 use std::sync::Arc;
@@ -20,13 +21,14 @@ use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 
 pub use adapter::{BatchStream, OperatorExec, StreamOperator};
-pub use compaction::{compact_batch, map_columns};
+pub use compaction::{compact_batch, compact_column, map_columns};
 pub(crate) use concat::Concat;
 pub use exchange::{Exchange, RowSource};
 pub(crate) use packed_sort::pack_sort_keys;
 pub use packed_sort::{is_full_sort, replace_full_sort};
 pub use sizes::{measure_batch, measure_column};
 pub use specialization::specialize_operators;
+pub use vector_steps::{compile_vector_step, get_first_rows_input};
 
 /// Returns `batch` with the names and types of `schema`. Columns of equal type are not copied.
 pub fn cast_batch(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {

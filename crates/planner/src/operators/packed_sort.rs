@@ -53,7 +53,7 @@ pub fn replace_full_sort(plan: PlanRef) -> PlanRef {
 
 #[derive(Clone)]
 pub(super) struct PackedSort {
-    ordering: LexOrdering,
+    pub(super) ordering: LexOrdering,
 }
 
 impl PackedSort {

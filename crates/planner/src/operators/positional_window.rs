@@ -18,6 +18,7 @@ use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_plan::InputOrderMode;
 use datafusion::physical_plan::windows::BoundedWindowAggExec;
 use itertools::Itertools;
+use shoal_fusion::PositionalFunction as Function;
 
 use super::transform::{Columns, Transform, run_transform};
 use super::{BatchStream, StreamOperator, compact_batch};
@@ -30,22 +31,9 @@ const MAX_OFFSET: i64 = 1024;
 
 #[derive(Clone)]
 pub(super) struct PositionalWindow {
-    partition_keys: Vec<PhysicalExprRef>,
-    order_keys: Vec<PhysicalExprRef>,
-    functions: Vec<Function>,
-}
-
-#[derive(Clone)]
-enum Function {
-    RowNumber,
-    Rank,
-    DenseRank,
-    /// The value of the row at `offset` from the current one.
-    Shift {
-        value: PhysicalExprRef,
-        offset: isize,
-        default: ScalarValue,
-    },
+    pub(super) partition_keys: Vec<PhysicalExprRef>,
+    pub(super) order_keys: Vec<PhysicalExprRef>,
+    pub(super) functions: Vec<Function>,
 }
 
 impl PositionalWindow {
@@ -53,8 +41,7 @@ impl PositionalWindow {
         plan.downcast_ref::<BoundedWindowAggExec>()
             .filter(|window| window.input_order_mode == InputOrderMode::Sorted)?;
         let originals = list_uniform_functions(plan)?;
-        let functions: Vec<_> =
-            originals.iter().map(Function::from_window).collect::<Option<_>>()?;
+        let functions: Vec<_> = originals.iter().map(convert_function).collect::<Option<_>>()?;
         let needs_ties =
             functions.iter().any(|it| matches!(it, Function::Rank | Function::DenseRank));
         let order = originals[0].order_by().iter().filter(|_| needs_ties);
@@ -72,63 +59,60 @@ impl PositionalWindow {
     }
 }
 
-impl Function {
-    fn from_window(function: &WindowFunction) -> Option<Self> {
-        let builtin = get_builtin(function).filter(|it| !it.ignore_nulls() && !it.is_reversed())?;
-        let read_literal = |index: usize, default| match builtin.args().get(index) {
-            Some(argument) => Some(argument.downcast_ref::<Literal>()?.value().clone()),
-            None => Some(default),
-        };
-        let direction = match builtin.fun().name() {
-            "row_number" => return Some(Self::RowNumber),
-            "rank" => return Some(Self::Rank),
-            "dense_rank" => return Some(Self::DenseRank),
-            "lag" => -1,
-            "lead" => 1,
-            _ => return None,
-        };
-        let distance = read_integer(&read_literal(1, 1.into())?)
-            .filter(|it| (-MAX_OFFSET..=MAX_OFFSET).contains(it))?;
-        Some(Self::Shift {
-            value: Arc::clone(builtin.args().first()?),
-            offset: direction * distance as isize,
-            default: read_literal(2, ScalarValue::Null)?
-                .cast_to(function.field().ok()?.data_type())
-                .ok()?,
-        })
-    }
+fn convert_function(function: &WindowFunction) -> Option<Function> {
+    let builtin = get_builtin(function).filter(|it| !it.ignore_nulls() && !it.is_reversed())?;
+    let read_literal = |index: usize, default| match builtin.args().get(index) {
+        Some(argument) => Some(argument.downcast_ref::<Literal>()?.value().clone()),
+        None => Some(default),
+    };
+    let direction = match builtin.fun().name() {
+        "row_number" => return Some(Function::RowNumber),
+        "rank" => return Some(Function::Rank),
+        "dense_rank" => return Some(Function::DenseRank),
+        "lag" => -1,
+        "lead" => 1,
+        _ => return None,
+    };
+    let distance = read_integer(&read_literal(1, 1.into())?)
+        .filter(|it| (-MAX_OFFSET..=MAX_OFFSET).contains(it))?;
+    Some(Function::Shift {
+        value: Arc::clone(builtin.args().first()?),
+        offset: direction * distance as isize,
+        default: read_literal(2, ScalarValue::Null)?
+            .cast_to(function.field().ok()?.data_type())
+            .ok()?,
+    })
+}
 
-    /// Returns the results for `range` of `rows`, each of which has an entry in `positions`.
-    fn evaluate(
-        &self,
-        rows: &RecordBatch,
-        positions: &[Position],
-        range: Range<usize>,
-    ) -> Result<ArrayRef> {
-        let collect = |get_value: fn(&Position) -> u64| {
-            Ok(Arc::new(UInt64Array::from_iter_values(
-                positions[range.clone()].iter().map(get_value),
-            )) as _)
-        };
-        match self {
-            Self::RowNumber => collect(|position| position.row_number),
-            Self::Rank => collect(|position| position.rank),
-            Self::DenseRank => collect(|position| position.dense_rank),
-            Self::Shift { value, offset, default } => {
-                // Only within a partition do row numbers differ by as much as indexes.
-                let find_source = |row: usize| {
-                    let source = row.checked_add_signed(*offset)?;
-                    let expected = positions[row].row_number.checked_add_signed(*offset as i64)?;
-                    (positions.get(source)?.row_number == expected).then_some(source as u32)
-                };
-                let sources: UInt32Array = range.map(find_source).collect();
-                let values = value.evaluate(rows)?.into_array(rows.num_rows())?;
-                let shifted = cast(&take(&values, &sources, None)?, &default.data_type())?;
-                if default.is_null() {
-                    return Ok(shifted);
-                }
-                Ok(zip(&is_not_null(&sources)?, &shifted, &default.to_scalar()?)?)
+/// Returns the results for `range` of `rows`, each of which has an entry in `positions`.
+fn evaluate_function(
+    function: &Function,
+    rows: &RecordBatch,
+    positions: &[Position],
+    range: Range<usize>,
+) -> Result<ArrayRef> {
+    let collect = |get_value: fn(&Position) -> u64| {
+        Ok(Arc::new(UInt64Array::from_iter_values(positions[range.clone()].iter().map(get_value)))
+            as _)
+    };
+    match function {
+        Function::RowNumber => collect(|position| position.row_number),
+        Function::Rank => collect(|position| position.rank),
+        Function::DenseRank => collect(|position| position.dense_rank),
+        Function::Shift { value, offset, default } => {
+            // Only within a partition do row numbers differ by as much as indexes.
+            let find_source = |row: usize| {
+                let source = row.checked_add_signed(*offset)?;
+                let expected = positions[row].row_number.checked_add_signed(*offset as i64)?;
+                (positions.get(source)?.row_number == expected).then_some(source as u32)
+            };
+            let sources: UInt32Array = range.map(find_source).collect();
+            let values = value.evaluate(rows)?.into_array(rows.num_rows())?;
+            let shifted = cast(&take(&values, &sources, None)?, &default.data_type())?;
+            if default.is_null() {
+                return Ok(shifted);
             }
+            Ok(zip(&is_not_null(&sources)?, &shifted, &default.to_scalar()?)?)
         }
     }
 }
@@ -192,7 +176,7 @@ impl WindowState {
         }
         let mut arrays = self.rows.slice(range.start, range.len()).columns().to_vec();
         for function in &self.window.functions {
-            arrays.push(function.evaluate(&self.rows, &self.positions, range.clone())?);
+            arrays.push(evaluate_function(function, &self.rows, &self.positions, range.clone())?);
         }
         self.returned_count = self.window.count_context_rows(-1).clamp(1, end);
         let start = end - self.returned_count;

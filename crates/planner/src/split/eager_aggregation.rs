@@ -34,12 +34,17 @@ struct Demand {
     keys: Vec<PhysicalExprRef>,
     /// The arguments and then the `FILTER`, if any, of each function.
     arguments: Vec<PhysicalExprRef>,
+    /// If set, it replaces the least reduction that each join's strategy would require.
+    min_reduction: Option<f64>,
 }
 
 /// A replacement for a subplan. Its columns are the demanded keys, and then the states.
-struct States {
-    plan: PlanRef,
-    partial: Arc<AggregateExec>,
+pub(super) struct States {
+    pub(super) plan: PlanRef,
+    pub(super) partial: Arc<AggregateExec>,
+    /// The other input of the highest join and its columns that the keys read, unless the keys read
+    /// all that the join compares.
+    pub(super) dimension_keys: Option<(PlanRef, Vec<PhysicalExprRef>)>,
 }
 
 impl Splitter<'_> {
@@ -48,6 +53,21 @@ impl Splitter<'_> {
         &self,
         aggregate: &AggregateExec,
     ) -> Result<Option<PlanRef>> {
+        let Some(States { plan, partial, .. }) = self.create_pushed_states(aggregate, None)? else {
+            return Ok(None);
+        };
+        let names =
+            aggregate.group_expr().expr().iter().map(|(_, name)| name.clone()).collect_vec();
+        let reduced = merge_states(AggregateMode::PartialReduce, plan, &names, &partial)?;
+        merge_states(AggregateMode::Final, reduced, &names, &partial).map(Some)
+    }
+
+    /// Returns the input of `aggregate` with partial states instead of its arguments.
+    pub(super) fn create_pushed_states(
+        &self,
+        aggregate: &AggregateExec,
+        min_reduction: Option<f64>,
+    ) -> Result<Option<States>> {
         let (group_by, functions) = (aggregate.group_expr(), aggregate.aggr_expr());
         let has_small_states = functions.iter().all(|function| {
             is_order_independent(function)
@@ -64,15 +84,8 @@ impl Splitter<'_> {
             std::iter::zip(functions, aggregate.filter_expr()).flat_map(|(function, filter)| {
                 function.expressions().into_iter().chain(filter.clone())
             });
-        let demand = Demand { keys: group_by.input_exprs(), arguments: arguments.collect() };
-        let Some(States { plan, partial }) =
-            self.push_down(aggregate, aggregate.input(), demand)?
-        else {
-            return Ok(None);
-        };
-        let names = group_by.expr().iter().map(|(_, name)| name.clone()).collect_vec();
-        let reduced = merge_states(AggregateMode::PartialReduce, plan, &names, &partial)?;
-        merge_states(AggregateMode::Final, reduced, &names, &partial).map(Some)
+        let (keys, arguments) = (group_by.input_exprs(), arguments.collect());
+        self.push_down(aggregate, aggregate.input(), Demand { keys, arguments, min_reduction })
     }
 
     fn push_down(
@@ -109,7 +122,7 @@ impl Splitter<'_> {
     ) -> Result<Option<States>> {
         let join = Join::from_plan(plan).expect("a hash join is a join");
         // Grouping by a key of a large table costs more than a join through its index.
-        if self.find_indexed_side(&join).is_some() {
+        if demand.min_reduction.is_none() && self.find_indexed_side(&join).is_some() {
             return Ok(None);
         }
         let left_count = original.left.schema().fields().len();
@@ -137,7 +150,7 @@ impl Splitter<'_> {
                 .arguments
                 .iter()
                 .map(|it| reindex_columns(it, |column| column - range.start));
-            Result::<_>::Ok(Demand { keys, arguments: arguments.try_collect()? })
+            Result::<_>::Ok(Demand { keys, arguments: arguments.try_collect()?, ..demand })
         };
         // Probing a broadcast table costs less than grouping, unless the groups are as many anyway.
         let is_grouped_by_join_key = SIDES.into_iter().any(|side| {
@@ -145,7 +158,9 @@ impl Splitter<'_> {
                 .iter()
                 .all(|column| key_columns.contains(&(get_range(side).start + column)))
         });
-        let min_reduction = if self.options.forces_join_rewrites {
+        let min_reduction = if let Some(min_reduction) = demand.min_reduction {
+            min_reduction
+        } else if self.options.forces_join_rewrites {
             0.0
         } else if self.choose_broadcast_side(&join).is_none()
             || (is_grouped_by_join_key && key_columns.len() > 1)
@@ -156,11 +171,18 @@ impl Splitter<'_> {
         } else {
             f64::INFINITY
         };
+        let list_dimension_keys = || {
+            let (dimension, range) = (join.get_input(side.negate()), get_range(side.negate()));
+            let columns = key_columns.range(range.clone());
+            let keys = columns.map(|it| create_column(&dimension.schema(), it - range.start));
+            (Arc::clone(dimension), keys.collect())
+        };
+        let dimension_keys = (!is_grouped_by_join_key).then(list_dimension_keys);
         let states = match self.push_down(aggregate, input, input_demand()?)? {
             None => self.aggregate_partially(aggregate, input, input_demand()?, min_reduction)?,
             states => states,
         };
-        let Some(States { plan: states, partial }) = states else { return Ok(None) };
+        let Some(States { plan: states, partial, .. }) = states else { return Ok(None) };
 
         let find_kept = |column| kept.range(..column).count();
         let mut inputs = SIDES.map(|side| (Arc::clone(join.get_input(side)), join.get_keys(side)));
@@ -179,7 +201,7 @@ impl Splitter<'_> {
         let states = state_columns
             .map(|column| Ok(create_column(&joined.schema(), starts[side as usize] + column)));
         let columns = rename_columns(keys.chain(states).try_collect()?, &joined)?;
-        Ok(Some(States { plan: project_expressions(joined, columns)?, partial }))
+        Ok(Some(States { plan: project_expressions(joined, columns)?, partial, dimension_keys }))
     }
 
     fn aggregate_partially(
@@ -222,7 +244,7 @@ impl Splitter<'_> {
         if reduction >= MIN_MERGED_REDUCTION {
             plan = merge_states(AggregateMode::PartialReduce, plan, &names, &partial)?;
         }
-        Ok(Some(States { plan, partial }))
+        Ok(Some(States { plan, partial, dimension_keys: None }))
     }
 }
 
@@ -231,12 +253,12 @@ impl Demand {
         let substitute = |expressions: Vec<_>| {
             expressions.into_iter().map(|it| inline_columns(it, columns)).collect::<Option<_>>()
         };
-        Some(Self { keys: substitute(self.keys)?, arguments: substitute(self.arguments)? })
+        Some(Self { keys: substitute(self.keys)?, arguments: substitute(self.arguments)?, ..self })
     }
 }
 
 /// Merges the states of `partial`, which follow one key for each of `key_names` in `input`.
-fn merge_states(
+pub(super) fn merge_states(
     mode: AggregateMode,
     input: PlanRef,
     key_names: &[String],

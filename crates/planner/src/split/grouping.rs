@@ -10,16 +10,19 @@ use datafusion::physical_plan::aggregates::{
     AggregateExec, AggregateInputMode, AggregateMode, AggregateOutputMode,
 };
 
+use super::columns::ComputedColumns;
 use super::distinct::{can_expand_distinct, expand_distinct};
 use super::distinct_lists::can_divide_lists;
 use super::distribution::{Distribution, trace_column};
 use super::exchange::restore_order;
+use super::sampling::{Density, RoutedInput, can_route};
 use super::top_per_key::find_first_value_order;
 use super::window::{DivisibleWindow, list_window_functions};
 use super::{Splitter, Subplan};
 use crate::PlanRef;
 use crate::analysis::has_volatile_expression;
 use crate::estimates::estimate_scanned_bytes;
+use crate::operators::compile_vector_step;
 use crate::ordering::{
     has_order, reads_rows_in_order, rebuild_plan, requires_child_order, strip_sort,
 };
@@ -59,6 +62,10 @@ impl Splitter<'_> {
                 && !has_volatile_expression(plan)
             {
                 return self.split_first_values(plan, keys, order);
+            } else if aggregate.aggr_expr().iter().any(|function| !function.order_bys().is_empty())
+                && compile_vector_step(plan).is_some()
+            {
+                return self.split_ordered_functions(plan, aggregate, keys);
             }
         }
         // DataFusion plans grouping sets in two phases.
@@ -72,7 +79,9 @@ impl Splitter<'_> {
         {
             return self.split_distinct_lists(plan, partial, &[]);
         }
-        if let Some(pushed) = self.push_aggregate_below_joins(aggregate)? {
+        if let Some(groups) = self.split_gathered_groups(aggregate)? {
+            return Ok(groups);
+        } else if let Some(pushed) = self.push_aggregate_below_joins(aggregate)? {
             return self.split(&pushed, false);
         }
         let input = self.split(aggregate.input(), false)?;
@@ -86,6 +95,29 @@ impl Splitter<'_> {
         } else {
             self.aggregate_in_two_phases(aggregate, input)
         }
+    }
+
+    /// The partial state of a function such as `max_by` costs ten times as much as its row, so the rows
+    /// are shuffled unless a key is hot.
+    fn split_ordered_functions(
+        &mut self,
+        plan: &PlanRef,
+        aggregate: &AggregateExec,
+        keys: Vec<PhysicalExprRef>,
+    ) -> Result<Subplan> {
+        let input = self.split(aggregate.input(), false)?;
+        if has_whole_groups(&input, &keys) {
+            return input.append(plan);
+        } else if self.assumptions.can_measure() && can_route(&input.plan.schema(), &keys, &[]) {
+            let mut columns = ComputedColumns::new(&input.plan);
+            let layout = self.create_layout(&mut columns, &keys, &[]);
+            let rows = Subplan { plan: columns.into_plan()?, ..input.clone() };
+            let cells = self.add_own_cells(&RoutedInput { rows, layout }, Density::Sparse)?;
+            if !self.has_hot_keys(&cells) {
+                return self.shuffle_rows(input, keys).append(plan);
+            }
+        }
+        self.aggregate_in_two_phases(aggregate, input)
     }
 
     /// Splits an aggregate that exploits the order of its input, as if it did not. Otherwise all rows
@@ -171,8 +203,10 @@ impl Splitter<'_> {
             input = self.append_top_per_key(plan, top, input)?;
             input.plan = rebuild_plan(plan, vec![restore_order(input.plan, plan.children()[0])])?;
             return Ok(input);
-        } else if let Some(window) = divisible.filter(|_| !has_whole_groups(&input, &keys)) {
-            return self.split_divisible_window(&window, input);
+        } else if let Some(window) = divisible.filter(|_| !has_whole_groups(&input, &keys))
+            && let Some(output) = self.split_divisible_window(&window, input.clone())?
+        {
+            return Ok(output);
         }
         self.append_to_groups(plan, keys, input, needs_sort)
     }

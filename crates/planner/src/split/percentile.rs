@@ -17,7 +17,7 @@ use super::columns::{
 };
 use super::distribution::Distribution;
 use super::grouping::has_whole_groups;
-use super::percentile_readers::PercentileReaders;
+use super::percentile_readers::{OrderStatistic, PercentileReaders};
 use super::sampling::{RoutedInput, can_route, extend_schema};
 use super::{Splitter, Subplan};
 use crate::operators::OperatorExec;
@@ -39,7 +39,11 @@ impl<'a> PercentileQuery<'a> {
         let readers = PercentileReaders::from_plan(root, 1, |_| false)?;
         let aggregate = readers.plan.downcast_ref::<AggregateExec>()?;
         let function_index = readers.calls[0].0 - aggregate.group_expr().num_group_exprs();
-        let percentiles = readers.calls.iter().map(|call| call.1).collect();
+        let percentiles = readers.calls.iter().map(|call| match call.1 {
+            OrderStatistic::Percentile(percentile) => Some(percentile),
+            OrderStatistic::Mode { .. } => None,
+        });
+        let percentiles = percentiles.collect::<Option<_>>()?;
         Some(Self { readers, aggregate, function_index, percentiles }).filter(Self::is_supported)
     }
 

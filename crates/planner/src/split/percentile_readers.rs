@@ -1,4 +1,4 @@
-//! Finds the percentiles that are computed from the lists of an aggregate.
+//! Finds the percentiles and modes that are computed from the lists of an aggregate.
 //!
 //! The binder writes a percentile as `kernel(array_agg(x), fraction, direction)`. With another
 //! fraction, the same kernel gives the result from only the one or two values that decide it.
@@ -13,6 +13,7 @@ use datafusion::physical_expr::{PhysicalExprRef, ScalarFunctionExpr};
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::filter::FilterExec;
 use itertools::Itertools;
+use shoal_vector::has_integer_form;
 
 use super::columns::{
     inline_columns, list_columns, list_output_expressions, project_expressions, substitute_columns,
@@ -25,6 +26,18 @@ use crate::skew::Percentile;
 /// Merging more operators into one expression could make it exponentially large.
 const MAX_OPERATOR_COUNT: usize = 4;
 
+/// A function of the sorted values of a list, which only one or two of them decide.
+#[derive(Clone, Copy, PartialEq)]
+pub enum OrderStatistic {
+    /// The value at a fraction of the list.
+    Percentile(Percentile),
+    /// The most frequent value.
+    Mode {
+        /// Whether that is the greatest of several, and not the least.
+        is_descending: bool,
+    },
+}
+
 /// Filters and projections above an aggregate, which read some of its lists only for percentiles.
 pub struct PercentileReaders<'a> {
     /// From the top down.
@@ -32,7 +45,7 @@ pub struct PercentileReaders<'a> {
     /// The aggregate.
     pub plan: &'a PlanRef,
     /// Each percentile, after the aggregate's column that has its list.
-    pub calls: Vec<(usize, Percentile)>,
+    pub calls: Vec<(usize, OrderStatistic)>,
     /// The output columns and then the predicates, top down. They read the aggregate's columns,
     /// after which each call has a list and a fraction.
     expressions: Vec<PhysicalExprRef>,
@@ -74,7 +87,7 @@ impl<'a> PercentileReaders<'a> {
                 .collect::<Option<_>>()?;
             expressions.extend(operator.downcast_ref().map(FilterExec::predicate).cloned());
         }
-        let mut calls = Vec::<(usize, Percentile)>::new();
+        let mut calls = Vec::<(usize, OrderStatistic)>::new();
         let mut rewrite = |expression| {
             let is_accepted = |call: &(usize, _)| {
                 is_list(call.0)
@@ -87,7 +100,7 @@ impl<'a> PercentileReaders<'a> {
                 calls.push(call);
             }
             let index = calls.iter().take_while(|&&other| other != call).count();
-            redirect_call(expression, call.0, column_count + 2 * index)
+            redirect_call(expression, call, column_count + 2 * index)
         };
         let expressions: Vec<_> = expressions
             .into_iter()
@@ -122,24 +135,35 @@ impl<'a> PercentileReaders<'a> {
 /// Makes the percentile `call` read `new_column` instead of `list_column`, and the fraction after it.
 fn redirect_call(
     call: PhysicalExprRef,
-    list_column: usize,
+    (list_column, statistic): (usize, OrderStatistic),
     new_column: usize,
 ) -> Result<Transformed<PhysicalExprRef>> {
     let list: PhysicalExprRef = Arc::new(Column::new("list", new_column));
     let mut arguments = call.children().into_iter().cloned().collect_vec();
     // The kernel's argument may convert the elements, which keeps their order.
     arguments[0] = substitute_columns(Arc::clone(&arguments[0]), &vec![list; list_column + 1])?;
-    arguments[1] = Arc::new(Column::new("fraction", new_column + 1));
+    if let OrderStatistic::Percentile(_) = statistic {
+        arguments[1] = Arc::new(Column::new("fraction", new_column + 1));
+    }
     Ok(Transformed::new(call.with_new_children(arguments)?, true, TreeNodeRecursion::Jump))
 }
 
 /// Returns the column of the list, and the other arguments, if those are valid constants.
-fn recognize_call(expression: &PhysicalExprRef) -> Option<(usize, Percentile)> {
+fn recognize_call(expression: &PhysicalExprRef) -> Option<(usize, OrderStatistic)> {
     let call = expression.downcast_ref::<ScalarFunctionExpr>()?;
-    let is_continuous = call.name().strip_prefix("pg.percentile_")? == "cont";
     let get_constant = |index: usize| call.args().get(index)?.downcast_ref().map(Literal::value);
+    // Values of other types can be equal without being identical.
+    if call.name() == "pg.mode"
+        && (has_integer_form(call.return_type()) || call.return_type().is_string())
+    {
+        let is_descending = get_constant(1)?.try_as_str()?? == "DESC";
+        let column = call.args()[0].downcast_ref::<Column>()?;
+        return Some((column.index(), OrderStatistic::Mode { is_descending }));
+    }
+    let is_continuous = call.name().strip_prefix("pg.percentile_")? == "cont";
     let &ScalarValue::Float64(Some(fraction @ 0.0..=1.0)) = get_constant(1)? else { return None };
     let is_descending = get_constant(2)?.try_as_str()?? == "DESC";
     let column = collect_columns(&call.args()[0]).into_iter().exactly_one().ok()?;
-    Some((column.index(), Percentile { is_continuous, is_descending, fraction }))
+    let percentile = Percentile { is_continuous, is_descending, fraction };
+    Some((column.index(), OrderStatistic::Percentile(percentile)))
 }

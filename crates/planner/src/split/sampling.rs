@@ -117,12 +117,25 @@ impl Splitter<'_> {
         route: SkewOperator,
         appended: &[Field],
     ) -> Result<Subplan> {
-        let sampled = SampledInput { scale: 1.0, can_divide: true, is_deduplicated: false };
-        let is_sorted =
-            !matches!(route, SkewOperator::RoutePercentiles(_)) && !input.layout.order.is_empty();
-        let density = if is_sorted { Density::Dense } else { Density::Sparse };
-        let cells = self.add_cell_stages(&[(&input, sampled)], false, density)?;
+        let cells = self.add_own_cells(&input, Density::for_route(&route, &input.layout))?;
         Ok(append_route(input, cells, route, appended))
+    }
+
+    /// Like [`Self::add_cell_stages`], for one input whose keys can be divided.
+    pub(super) fn add_own_cells(
+        &mut self,
+        input: &RoutedInput,
+        density: Density,
+    ) -> Result<PlanRef> {
+        let sampled = SampledInput { scale: 1.0, can_divide: true, is_deduplicated: false };
+        self.add_cell_stages(&[(input, sampled)], false, density)
+    }
+
+    /// Returns false if this plan is for the case that the leaf `cells` has no rows.
+    pub(super) fn has_hot_keys(&mut self, cells: &PlanRef) -> bool {
+        let stage = Exchange::from_plan(cells).expect("cells are broadcast").get_input().stage;
+        self.options.skew_handling == SkewHandling::Forced
+            || self.assumptions.exceeds_row_limit(stage, 0, true)
     }
 
     /// Partitions `input` by its last column, which the returned leaf lacks.
@@ -192,6 +205,12 @@ impl Splitter<'_> {
 }
 
 impl Density {
+    pub(super) fn for_route(route: &SkewOperator, layout: &Layout) -> Self {
+        let is_sorted =
+            !matches!(route, SkewOperator::RoutePercentiles(_)) && !layout.order.is_empty();
+        if is_sorted { Self::Dense } else { Self::Sparse }
+    }
+
     fn create_sampler(self, task_count: usize) -> SkewOperator {
         let max_row_count =
             (MAX_DENSE_ROW_COUNT / task_count.max(1)).clamp(1, MAX_SAMPLE_ROW_COUNT);

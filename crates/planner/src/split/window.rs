@@ -18,7 +18,7 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec, Wi
 
 use super::columns::{ComputedColumns, apply_filter, cast_expression, create_column};
 use super::distribution::Distribution;
-use super::sampling::{RoutedInput, can_route};
+use super::sampling::{Density, RoutedInput, append_route, can_route};
 use super::{Splitter, Subplan};
 use crate::PlanRef;
 use crate::analysis::read_integer;
@@ -159,11 +159,12 @@ impl<'a> DivisibleWindow<'a> {
 }
 
 impl Splitter<'_> {
+    /// Returns `None` in the plan for the case that no partition is hot, where a plain shuffle costs less.
     pub(super) fn split_divisible_window(
         &mut self,
         window: &DivisibleWindow,
         input: Subplan,
-    ) -> Result<Subplan> {
+    ) -> Result<Option<Subplan>> {
         let (keys, order) = (window.functions[0].partition_by(), window.functions[0].order_by());
         let mut columns = ComputedColumns::new(&input.plan);
         let layout = self.create_layout(&mut columns, keys, order);
@@ -182,7 +183,11 @@ impl Splitter<'_> {
             Field::new("cell", DataType::UInt32, false),
             Field::new("carried", DataType::Binary, true),
         ];
-        let routed = self.route_by_sample(input, route, &appended)?;
+        let cells = self.add_own_cells(&input, Density::for_route(&route, &input.layout))?;
+        if !keys.is_empty() && !self.has_hot_keys(&cells) {
+            return Ok(None);
+        }
+        let routed = append_route(input, cells, route, &appended);
         let evaluated = evaluate_cells(window, self.shuffle_by_last_column(routed), cell_column)?;
         let carries = (window.carries.iter()).map(|&(index, _, merge)| Carry {
             column: cell_column + appended.len() + index,
@@ -191,7 +196,7 @@ impl Splitter<'_> {
         let finish =
             SkewOperator::FinishWindow(FinishWindow { cell_column, carries: carries.collect() });
         let plan = OperatorExec::create_plan(finish, vec![evaluated], window.plan.schema());
-        Ok(Subplan { plan, distribution: Distribution::Buckets(Vec::new()) })
+        Ok(Some(Subplan { plan, distribution: Distribution::Buckets(Vec::new()) }))
     }
 }
 

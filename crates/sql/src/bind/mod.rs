@@ -134,6 +134,7 @@ impl<'a> Binder<'a> {
             }
         };
         let BoundQuery { plan, columns } = self.project_query(query, values)?;
+        let plan = self.typer.use_fixed_columns(plan)?;
         Ok(BoundQuery { plan: project_volatile_calls(plan, "volatile")?, columns })
     }
 

@@ -340,6 +340,19 @@ impl Typer {
 
     /// Binds one of DataFusion's interpolating aggregates, whose value may be the key of `WITHIN GROUP`.
     pub(super) fn bind_quantile(&self, mut call: AggregateCall) -> Result<Bound> {
+        // DataFusion's function has windows and `DISTINCT`, but cannot spill.
+        let value = call.order_by.first().map_or(&call.arguments[0], |key| &key.value);
+        if call.window.is_none()
+            && !call.is_distinct
+            && call.arguments.len() + call.order_by.len() == 2
+            && value.get_kind().is_number()
+            && *value.get_type() != DataType::Float32
+        {
+            if call.order_by.is_empty() {
+                call.order_by = vec![SortKey::from_value(call.arguments.remove(0), true)];
+            }
+            return self.bind_percentile(AggregateCall { name: "percentile_cont", ..call });
+        }
         if !call.order_by.is_empty() {
             call.arguments.insert(0, get_single_key(&call)?.value);
         }

@@ -9,7 +9,9 @@ use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use futures::{StreamExt, TryStreamExt, stream};
-use shoal_planner::{BatchStream, PlanRef, SelectPercentiles, StreamOperator, is_full_sort};
+use shoal_planner::{
+    BatchStream, OrderStatistic, PlanRef, SelectPercentiles, StreamOperator, is_full_sort,
+};
 
 use super::ranks::{RankSelector, execute_sorted, get_element_field, sort_values};
 use crate::operators::pacing::is_pacing;
@@ -61,8 +63,13 @@ impl SortedCells {
             &context,
         )?;
         let element = get_element_field(&numbered_schema, list_column);
-        let results =
-            RankSelector::new(percentiles, element, key_count + 1, true).select_ranks(values);
+        let results = RankSelector::new(
+            percentiles.into_iter().map(OrderStatistic::Percentile).collect(),
+            element,
+            key_count + 1,
+            true,
+        )
+        .select_ranks(values);
         let pending = RecordBatch::new_empty(results.schema());
         let inputs =
             (read_states()?, execute_sorted(results, 1, &context)?.fuse(), pending, schema);

@@ -21,7 +21,8 @@ use datafusion::physical_plan::aggregates::{
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use shoal_planner::{
-    BatchStream, OperatorExec, Percentile, PercentileReaders, PlanRef, StreamOperator, list_columns,
+    BatchStream, OperatorExec, OrderStatistic, PercentileReaders, PlanRef, StreamOperator,
+    list_columns,
 };
 
 pub(crate) use self::cells::SortedCells;
@@ -42,7 +43,7 @@ pub(crate) struct SortedPercentiles {
     merge: PlanRef,
     key_count: usize,
     /// Each percentile, after the input column that has its list.
-    calls: Vec<(usize, Percentile)>,
+    calls: Vec<(usize, OrderStatistic)>,
 }
 
 /// Returns the percentiles that `plan` computes, if [`SortedPercentiles`] supports them.

@@ -17,7 +17,9 @@ use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
 use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use shoal_planner::{BatchStream, OperatorExec, Percentile, PlanRef, compact_batch, list_columns};
+use shoal_planner::{
+    BatchStream, OperatorExec, OrderStatistic, PlanRef, compact_batch, list_columns,
+};
 
 use crate::operators::spilled_rows::SingleUse;
 
@@ -116,7 +118,7 @@ fn flatten_lists(
 
 /// Reduces the rows of [`sort_values`] to a list and a fraction for each group and percentile.
 pub(super) struct RankSelector {
-    percentiles: Vec<Percentile>,
+    percentiles: Vec<OrderStatistic>,
     element: FieldRef,
     key_count: usize,
     /// Whether a group is a cell. Its headers then also have the number of values in earlier cells,
@@ -136,17 +138,44 @@ struct Group {
     row_index: i64,
     /// For each percentile.
     selected_values: Vec<Vec<ScalarValue>>,
+    /// If a mode is needed: the last value, how often it has occurred, and how often any has.
+    last_value: Option<ScalarValue>,
+    run_length: usize,
+    max_run_length: usize,
 }
 
 impl Group {
-    fn find_ranks(&self, percentile: Percentile) -> (Range<usize>, f64) {
-        percentile.find_ranks(self.own_count.max(self.total_count).max(1))
+    fn find_ranks(&self, statistic: OrderStatistic) -> (Range<usize>, f64) {
+        match statistic {
+            OrderStatistic::Percentile(percentile) => {
+                percentile.find_ranks(self.own_count.max(self.total_count).max(1))
+            }
+            OrderStatistic::Mode { .. } => (0..0, 0.0),
+        }
+    }
+
+    /// Selects the most frequent value so far for each mode among `statistics`. `values` ascend.
+    fn update_modes(&mut self, statistics: &[OrderStatistic], values: ArrayRef) -> Result<()> {
+        for run in partition(std::slice::from_ref(&values))?.ranges() {
+            let value = ScalarValue::try_from_array(&values, run.start)?.compacted();
+            let is_continued = self.last_value.replace(value.clone()).as_ref() == Some(&value);
+            self.run_length = run.len() + if is_continued { self.run_length } else { 0 };
+            for (statistic, selected) in zip(statistics, &mut self.selected_values) {
+                if let &OrderStatistic::Mode { is_descending } = statistic
+                    && self.run_length + usize::from(is_descending) > self.max_run_length
+                {
+                    *selected = vec![value.clone()];
+                }
+            }
+            self.max_run_length = self.max_run_length.max(self.run_length);
+        }
+        Ok(())
     }
 }
 
 impl RankSelector {
     pub(super) fn new(
-        percentiles: Vec<Percentile>,
+        percentiles: Vec<OrderStatistic>,
         element: FieldRef,
         key_count: usize,
         has_cells: bool,
@@ -206,6 +235,10 @@ impl RankSelector {
                     group.selected_values[index]
                         .push(ScalarValue::try_from_array(&others[0], row)?);
                 }
+            }
+            if self.percentiles.iter().any(|it| matches!(it, OrderStatistic::Mode { .. })) {
+                let values = others[0].slice(rows.end - ranks.len(), ranks.len());
+                group.update_modes(&self.percentiles, values)?;
             }
             group.next_rank = ranks.end;
         }

@@ -12,7 +12,7 @@ use crate::types::{AggregateCall, Bound, Kind, SqlType, Typer, call_builtin};
 
 /// DataFusion's `sum` wraps. With this many digits, 128 bits hold the sum of 10^13 values, and any
 /// wider decimal is summed in 256 bits.
-const MAX_PRECISION_FOR_128_BITS: u8 = 25;
+pub(super) const MAX_PRECISION_FOR_128_BITS: u8 = 25;
 const ROW_COUNT_DIGITS: u8 = MAX_PRECISION - MAX_PRECISION_FOR_128_BITS;
 
 impl Typer {

@@ -6,6 +6,7 @@
 
 mod aggregates;
 mod casts;
+mod fixed_columns;
 mod fixed_form;
 mod functions;
 mod operators;
