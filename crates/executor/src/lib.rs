@@ -39,6 +39,7 @@ use shoal_planner::WriteRunner;
 use shoal_scan::ScanContext;
 use shoal_sql::{convert_error, create_session_config, create_task_context};
 
+use crate::attempt::fragments::FragmentDecoder;
 use crate::pool::ComputePool;
 use crate::pool::stepped_functions::wrap_scalar_functions;
 pub use crate::pool::thread_priority::lower_thread_priority;
@@ -103,6 +104,7 @@ pub struct Executor {
     node_id: NodeId,
     pool: ComputePool,
     context: Arc<TaskContext>,
+    fragments: FragmentDecoder,
     scan: Arc<ScanContext>,
     store: Arc<QueryStore>,
     peers: Arc<dyn PeerFetcher>,
@@ -134,10 +136,12 @@ impl Executor {
             .with_extension(Arc::clone(&scan));
         config.options_mut().execution.skip_partial_aggregation_probe_ratio_threshold =
             MAX_GROUP_RATIO;
+        let context = Arc::new(wrap_scalar_functions(&create_task_context(config, Arc::default())));
         Ok(Self {
             node_id,
             pool: ComputePool::start(options.thread_count)?,
-            context: Arc::new(wrap_scalar_functions(&create_task_context(config, Arc::default()))),
+            fragments: FragmentDecoder::new(Arc::clone(&context), options.memory_limit_bytes / 64),
+            context,
             scan,
             store: Arc::new(QueryStore::new(&options, spill_limit_bytes)),
             peers,

@@ -16,6 +16,7 @@ use datafusion::physical_plan::work_table::WorkTableExec;
 use datafusion_proto::physical_plan::{
     PhysicalExtensionCodec, PhysicalPlanDecodeContext, PhysicalProtoConverterExtension,
 };
+use datafusion_proto::protobuf::PhysicalExprNode;
 use prost::Message;
 use serde::{Deserialize, Serialize};
 use shoal_core::StageInput;
@@ -27,22 +28,35 @@ use crate::fragment::{decode_schema, encode_schema};
 use crate::nesting::{NestingConverter, run_with_stack};
 use crate::operators::key_filter::KeyFilter;
 use crate::operators::{Concat, Exchange, OperatorExec};
-use crate::ordering::hide_untrusted_claims;
 use crate::skew::SkewOperator;
+use crate::template::{SlotValues, SlotWriter};
 use crate::{PlanRef, WriteOperator};
 
-/// An operator without its children. Fragments are stored in the ledger: only append variants.
+/// An operator without its children.
 #[derive(Serialize, Deserialize)]
 enum Operator {
-    TableScan { spec: Arc<ScanSpec>, predicate: Option<Bytes>, splits: Vec<Split> },
+    TableScan {
+        spec: Arc<ScanSpec>,
+        predicate: Option<Bytes>,
+        splits: Vec<Split>,
+    },
     Exchange(StageInput),
-    Concat { ordering: Vec<SortKey> },
-    RecursiveQuery { name: String, is_distinct: bool },
-    WorkTable { name: String },
+    Concat {
+        ordering: Vec<SortKey>,
+    },
+    RecursiveQuery {
+        name: String,
+        is_distinct: bool,
+    },
+    WorkTable {
+        name: String,
+    },
     Skew(SkewOperator),
     KeyFilter(KeyFilter),
     IndexedScan(Box<Self>),
     Write(WriteOperator),
+    /// Stands for the scan in the slot with this index.
+    ScanSlot(u32),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,10 +90,8 @@ impl PhysicalExtensionCodec for OperatorCodec {
         context: &TaskContext,
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<PlanRef> {
-        let ((schema, operator), ranges) =
-            postcard::take_from_bytes(encoded).map_err(create_format_error)?;
-        let plan = create_operator(operator, decode_schema(schema)?, inputs, context)?;
-        decode_scan_ranges(plan, ranges)
+        let (schema, operator) = decode_value(encoded)?;
+        create_operator(operator, decode_schema(schema)?, inputs, context)
     }
 
     /// Any other function is found by its name.
@@ -144,6 +156,11 @@ fn create_operator(
             let scan = scan.downcast_ref::<TableScanExec>().cloned();
             Arc::new(scan.ok_or_else(|| create_format_error("expected a scan"))?.into_indexed())
         }
+        Operator::ScanSlot(index) => {
+            let statistics = Statistics::new_unknown(&schema);
+            let spec = ScanSpec::new(index.to_string(), schema);
+            Arc::new(TableScanExec::new(spec.into(), None, Vec::new(), statistics))
+        }
         Operator::Exchange(input) => Exchange::create_leaf(input, schema, None),
         Operator::Concat { ordering } => {
             let keys = ordering.into_iter().map(|key| {
@@ -188,15 +205,45 @@ pub(crate) fn encode_plan(plan: &PlanRef) -> Result<Vec<u8>> {
     Ok(NestingConverter::default().execution_plan_to_proto(plan, &OperatorCodec)?.encode_to_vec())
 }
 
-pub(crate) fn decode_plan(encoded: &[u8], context: &TaskContext) -> Result<PlanRef> {
+/// Returns the template of `plan`, and the values of its slots.
+pub(crate) fn encode_template(plan: &PlanRef) -> Result<(Vec<u8>, SlotValues)> {
+    let slots = SlotWriter::new(plan);
+    let extract_value = |operator: &_, node: &mut _| slots.extract_value(operator, node);
+    let converter = NestingConverter::with_node_editor(&extract_value);
+    let template = converter.execution_plan_to_proto(plan, &OperatorCodec)?;
+    Ok((template.encode_to_vec(), slots.into_values()))
+}
+
+/// Decodes the part of a fragment that [`Fragment::decode_with`](crate::Fragment::decode_with) asks for.
+pub fn decode_template(encoded: &[u8], context: &TaskContext) -> Result<PlanRef> {
     let context = PhysicalPlanDecodeContext::new(context, &OperatorCodec);
-    let node = decode_protobuf(encoded)?;
-    hide_untrusted_claims(NestingConverter::default().proto_to_execution_plan(&node, &context)?)
+    NestingConverter::default().proto_to_execution_plan(&decode_protobuf(encoded)?, &context)
+}
+
+/// Replaces the `encoded` scan with the slot `index`, and returns the argument of [`decode_scan`].
+pub(crate) fn extract_scan(encoded: &mut Vec<u8>, index: u32) -> Result<Bytes> {
+    let (schema, scan): (&[u8], _) =
+        postcard::take_from_bytes(encoded).map_err(create_format_error)?;
+    let scan = Bytes::copy_from_slice(scan);
+    *encoded = encode_value(&(schema, Operator::ScanSlot(index)))?.into();
+    Ok(scan)
+}
+
+pub(crate) fn decode_scan(
+    encoded: &[u8],
+    schema: SchemaRef,
+    context: &TaskContext,
+) -> Result<PlanRef> {
+    let (operator, ranges) = postcard::take_from_bytes(encoded).map_err(create_format_error)?;
+    decode_scan_ranges(create_operator(operator, schema, &[], context)?, ranges)
+}
+
+pub(crate) fn convert_expression(expression: &PhysicalExprRef) -> Result<PhysicalExprNode> {
+    NestingConverter::default().physical_expr_to_proto(expression, &OperatorCodec)
 }
 
 pub(crate) fn encode_expression(expression: &PhysicalExprRef) -> Result<Bytes> {
-    let node = NestingConverter::default().physical_expr_to_proto(expression, &OperatorCodec)?;
-    Ok(node.encode_to_vec().into())
+    Ok(convert_expression(expression)?.encode_to_vec().into())
 }
 
 pub(crate) fn decode_expression(

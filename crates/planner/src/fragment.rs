@@ -13,10 +13,12 @@ use shoal_scan::Split;
 
 use crate::PlanRef;
 use crate::codec::{
-    create_format_error, decode_expression, decode_plan, decode_value, encode_expression,
-    encode_plan, encode_value,
+    decode_expression, decode_template, decode_value, encode_expression, encode_template,
+    encode_value,
 };
 use crate::operators::specialize_operators;
+use crate::ordering::hide_untrusted_claims;
+use crate::template::SlotValues;
 
 /// What every task of a stage runs.
 ///
@@ -57,10 +59,10 @@ pub enum BucketRule {
 }
 
 #[derive(Serialize, Deserialize)]
-struct EncodedFragment<'a> {
-    plan: &'a [u8],
+struct EncodedPlan<'a> {
+    template: &'a [u8],
+    values: SlotValues,
     keys: Vec<Bytes>,
-    bucket_count: u32,
 }
 
 impl Fragment {
@@ -78,23 +80,30 @@ impl Fragment {
     }
 
     pub(crate) fn encode(&self) -> Result<Bytes> {
-        let plan = encode_plan(&self.plan)?;
+        let (template, values) = encode_template(&self.plan)?;
         let keys = self.keys.iter().map(encode_expression).collect::<Result<_>>()?;
-        let head = EncodedFragment { plan: &plan, keys, bucket_count: self.bucket_count };
-        encode_value(&(
-            head,
-            (self.bucket_rule, self.row_limit, self.cache_key, &self.result_schema),
-        ))
+        let head = EncodedPlan { template: &template, values, keys };
+        let Self { bucket_count, bucket_rule, row_limit, cache_key, result_schema, .. } = self;
+        encode_value(&(head, bucket_count, bucket_rule, row_limit, cache_key, result_schema))
     }
 
     /// Decodes a [`shoal_core::Stage::fragment`]. `context` supplies the functions that it names.
     pub fn decode(encoded: &[u8], context: &TaskContext) -> Result<Self> {
-        let (EncodedFragment { plan, keys, bucket_count }, tail) =
-            postcard::take_from_bytes(encoded).map_err(create_format_error)?;
-        // The first version of the format ends after the head.
-        let (bucket_rule, row_limit, cache_key, result_schema) =
-            if tail.is_empty() { Default::default() } else { decode_value(tail)? };
-        let plan = specialize_operators(decode_plan(plan, context)?)?;
+        Self::decode_with(encoded, context, |template| decode_template(template, context))
+    }
+
+    /// Like [`Self::decode`], with a function that may cache [`decode_template`]. Its argument omits the
+    /// scans and the filters' predicates, so it is equal in most queries of one form.
+    pub fn decode_with(
+        encoded: &[u8],
+        context: &TaskContext,
+        load_template: impl FnOnce(&[u8]) -> Result<PlanRef>,
+    ) -> Result<Self> {
+        let (head, bucket_count, bucket_rule, row_limit, cache_key, result_schema) =
+            decode_value(encoded)?;
+        let EncodedPlan { template, values, keys } = head;
+        let plan = values.fill_slots(&load_template(template)?, context)?;
+        let plan = specialize_operators(hide_untrusted_claims(plan)?)?;
         let keys = (keys.iter())
             .map(|key| decode_expression(key, &plan.schema(), context))
             .collect::<Result<_>>()?;

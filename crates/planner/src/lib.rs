@@ -24,6 +24,7 @@ mod shape;
 mod skew;
 mod split;
 mod stages;
+mod template;
 
 use std::sync::Arc;
 
@@ -35,6 +36,7 @@ use shoal_sql::convert_error;
 
 pub use analysis::{is_deterministic, is_reducing};
 pub use claims::add_claim_checks;
+pub use codec::decode_template;
 pub use digest::compute_digest;
 pub use fragment::{BucketRule, Fragment, TaskDescriptor, TaskReuse, decode_schema};
 pub use hash::assign_buckets;

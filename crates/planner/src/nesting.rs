@@ -35,12 +35,36 @@ pub(crate) fn run_with_stack<T>(level: impl FnOnce() -> T) -> T {
     stacker::maybe_grow(MIN_STACK_BYTES, STACK_SEGMENT_BYTES, level)
 }
 
+/// Changes the encoding of an operator, after those of its inputs.
+type NodeEditor<'a> = &'a dyn Fn(&PlanRef, &mut PhysicalPlanNode) -> Result<()>;
+
 #[derive(Default)]
-pub(crate) struct NestingConverter {
+pub(crate) struct NestingConverter<'a> {
     depth: Cell<usize>,
+    edit_node: Option<NodeEditor<'a>>,
 }
 
-impl NestingConverter {
+impl<'a> NestingConverter<'a> {
+    pub(crate) fn with_node_editor(edit_node: NodeEditor<'a>) -> Self {
+        Self { depth: Cell::default(), edit_node: Some(edit_node) }
+    }
+
+    fn finish_node(&self, plan: &PlanRef, node: &mut PhysicalPlanNode) -> Result<()> {
+        match &mut node.physical_plan_type {
+            // No scan reads these filters, and their IDs would make the encodings of equal plans differ.
+            Some(PhysicalPlanType::Sort(sort)) => sort.dynamic_filter = None,
+            Some(PhysicalPlanType::Aggregate(aggregate)) => aggregate.dynamic_filter = None,
+            // datafusion-proto does not pass the inputs of an extension to the converter.
+            Some(PhysicalPlanType::Extension(extension)) => {
+                for (input, node) in plan.children().into_iter().zip(&mut extension.inputs) {
+                    run_with_stack(|| self.finish_node(input, node))?;
+                }
+            }
+            _ => {}
+        }
+        self.edit_node.map_or(Ok(()), |edit_node| edit_node(plan, node))
+    }
+
     fn encode_level<M: Message>(
         &self,
         convert: impl FnOnce() -> Result<M>,
@@ -57,14 +81,22 @@ impl NestingConverter {
     }
 }
 
-impl PhysicalProtoConverterExtension for NestingConverter {
+impl PhysicalProtoConverterExtension for NestingConverter<'_> {
     fn execution_plan_to_proto(
         &self,
         plan: &PlanRef,
         codec: &dyn PhysicalExtensionCodec,
     ) -> Result<PhysicalPlanNode> {
         self.encode_level(
-            || PhysicalPlanNode::try_from_physical_plan_with_converter(plan.clone(), codec, self),
+            || {
+                let mut node = PhysicalPlanNode::try_from_physical_plan_with_converter(
+                    plan.clone(),
+                    codec,
+                    self,
+                )?;
+                self.finish_node(plan, &mut node)?;
+                Ok(node)
+            },
             |node| {
                 let plan_name = Some(SUBPLAN_NAME.into());
                 let subplan = PhysicalExtensionNode { node, inputs: Vec::new(), plan_name };

@@ -1,5 +1,6 @@
 //! Loads the inputs of one attempt, and hands its pipelines to the compute pool.
 
+pub(crate) mod fragments;
 pub(crate) mod pipeline;
 pub(crate) mod planning;
 pub(crate) mod resources;
@@ -30,7 +31,7 @@ use shoal_core::{
 use shoal_planner::{
     BucketRule, Exchange, Fragment, PlanRef, RowSource, TaskDescriptor, is_deterministic,
 };
-use shoal_scan::{ReadCounter, Split, TableScanExec, declare_ranges, narrow_struct_columns};
+use shoal_scan::{ReadCounter, Split, TableScanExec};
 
 use crate::attempt::pipeline::{Pipeline, Source, run_pipelines};
 use crate::attempt::resources::AttemptResources;
@@ -225,8 +226,7 @@ impl Attempt<'_> {
     }
 
     async fn decode_stage(&self) -> Result<PreparedStage> {
-        let mut fragment = Fragment::decode(&self.assignment.fragment, &self.executor.context)?;
-        fragment.plan = declare_ranges(narrow_struct_columns(fragment.plan)?)?;
+        let fragment = self.executor.fragments.decode_fragment(&self.assignment.fragment)?;
         let (template, restricted_scan, attempts) = Default::default();
         Ok(PreparedStage { fragment, template, restricted_scan, attempts })
     }
