@@ -138,7 +138,8 @@ impl SqlPlanner {
             };
             let plan = unnest_subqueries(plan).map_err(convert_error)?;
             let parameterized = ParameterizedPlan::new(&plan, tables).map_err(convert_error)?;
-            if let Some(digest) = parameterized.as_ref().and_then(|it| it.compute_result_digest())
+            if let Some(digest) =
+                parameterized.as_ref().and_then(|it| it.compute_result_digest(&columns))
                 && let Some(reusable) = find_reusable(digest).await
             {
                 return Ok(Either::Right(reusable));

@@ -151,3 +151,16 @@ def test_reuse_changes_no_answer(binary_directory, tmp_path, monkeypatch, argume
             lake.apply_change()
         assert get_metric(node, 'shoal_plan_template_lookups_total{outcome="hit"}') > 50
         assert (get_metric(node, "shoal_queries_shared_total") > 50) == (not arguments)
+
+
+def test_shared_result_has_the_current_column_names(binary_directory, tmp_path, monkeypatch):
+    monkeypatch.delenv("SHOAL_TEST_SWITCH")
+    lake = Lake(tmp_path, Random(SEED))
+    with LocalNodes(binary_directory, tmp_path) as cluster:
+        cluster.catalog_url = lake.catalog.properties["uri"]
+        connection = connect_postgres(cluster.start_node())
+        for name in ["old_name", "old_name", "new_name"]:
+            sql = f"SELECT x AS {name} FROM kinds"
+            metadata = create_view_metadata("a", {"postgresql": sql}, {name: "long"})
+            register_view(lake.catalog, "a", "renamed", metadata)
+            assert connection.execute("SELECT * FROM a.renamed").description[0].name == name

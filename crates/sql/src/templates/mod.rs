@@ -20,6 +20,7 @@ use shoal_functions::deadline::check_deadline;
 use self::hasher::PlanHasher;
 use self::slots::{Arguments, remove_sources, renumber_ctes};
 use crate::TableResolver;
+use crate::bind::OutputColumn;
 use crate::optimize::plans::is_volatile;
 
 /// About the memory of an entry without a template.
@@ -52,9 +53,11 @@ impl ParameterizedPlan {
         Ok(Some(Self { original, key, key_hasher, arguments, table_digests }))
     }
 
-    /// Returns a digest of the plan, its values and its tables, unless it calls a volatile function.
-    pub(crate) fn compute_result_digest(&self) -> Option<u128> {
+    /// Returns a digest of the plan, its values, its tables and its result's `columns`, whose names are not
+    /// in the plan. Returns `None` if it calls a volatile function.
+    pub(crate) fn compute_result_digest(&self, columns: &[OutputColumn]) -> Option<u128> {
         let mut hasher = PlanHasher::default();
+        columns.iter().for_each(|it| (&it.name, &it.value.sql_type).hash(&mut hasher));
         (self.key_hasher.get_digest(), &self.arguments.values, &self.table_digests)
             .hash(&mut hasher);
         (!is_volatile(&self.key)).then(|| hasher.get_digest())
