@@ -56,6 +56,24 @@ impl Table {
         }
     }
 
+    /// Returns the same snapshot with [`shoal_sql::ROW_IDENTITY_COLUMNS`], if it is an Iceberg table's.
+    pub fn with_row_identities(&self) -> Option<Self> {
+        let Contents::Iceberg(mut snapshot) = self.contents.clone() else { return None };
+        snapshot.add_row_identities();
+        Some(Self { contents: Contents::Iceberg(snapshot), ..self.clone() })
+    }
+
+    /// Returns the URL and the partition spec of each manifest that has one of the data files at `urls`.
+    pub async fn find_manifests(
+        &self,
+        urls: &std::collections::HashSet<&str>,
+    ) -> shoal_core::Result<Vec<(String, i32)>> {
+        match &self.contents {
+            Contents::Iceberg(snapshot) => snapshot.find_manifests(urls).await,
+            Contents::Directory(_) => Ok(Vec::new()),
+        }
+    }
+
     /// Returns the same snapshot with scans that skip no manifest, file, row group or page.
     ///
     /// It is the reference in tests of pruning: a query must return the same rows from both.

@@ -21,7 +21,9 @@ use crate::page_stream::PageStream;
 use crate::projection::ProjectedColumn;
 use crate::pruning::find_integer_bounds;
 use crate::row_group::{LoadedRowGroup, SelectedRowGroup, measure_chunks};
+use crate::{POSITION_FIELD_ID, get_field_id};
 use crate::{RowOrigin, ScanContext, ScanSpec, Segment, Split};
+use arrow::array::Int64Array;
 
 /// A segment's vectors fit the L2 cache, and decoding them takes a few milliseconds.
 pub(crate) const MAX_SEGMENT_ROW_COUNT: usize = 32 << 10;
@@ -226,6 +228,13 @@ impl RowGroupDecoder {
         let column = &row_group.projection.columns[column_index];
         let vector = match direct_reader.as_mut().and_then(|it| it.read_vector(row_count)) {
             Some(vector) => vector,
+            None if get_field_id(&column.field) == Some(POSITION_FIELD_ID) => {
+                // The segment's rows have been taken from `positions` already.
+                let end = self.positions.start as i64;
+                Vector::from_array(
+                    &(Arc::new(Int64Array::from_iter_values(end - row_count as i64..end)) as _),
+                )
+            }
             None => {
                 *direct_reader = None;
                 if array_reader.is_none() && !column.column_indices.is_empty() {

@@ -14,6 +14,9 @@ use crate::{Constant, DeleteGroup};
 /// an upgrade.
 const CONVERSION_VERSION: u8 = 2;
 
+/// Iceberg's field ID for a row's position in its file. A scan computes the column that has it.
+pub const POSITION_FIELD_ID: i32 = 2147483645;
+
 /// The columns that a scan produces, and the rules that find them in a data file.
 ///
 /// A field that has `PARQUET:field_id` metadata takes its values from the first of these that

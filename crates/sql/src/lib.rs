@@ -22,7 +22,8 @@ pub use context::{create_session_config, create_task_context};
 pub use dialects::Dialect;
 pub use optimize::{add_required_sorts, derive_trusted_ordering};
 pub use parse::{
-    COMMAND_METADATA_KEY, OnConflict, TableDefinition, Write, WriteAction, substitute_parameters,
+    COMMAND_METADATA_KEY, OnConflict, ROW_IDENTITY_COLUMNS, ROW_IDENTITY_SUFFIX, RowClause,
+    TableDefinition, Write, WriteAction, substitute_parameters,
 };
 pub use parse::{CopyFormat, CopyOptions, CursorCommand, Query, Reattach, Statement};
 pub use parse::{MAX_NESTING_DEPTH, MAX_SQL_BYTES, parse, parse_in_dialect, visit_statements};

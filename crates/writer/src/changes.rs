@@ -4,6 +4,7 @@ use serde_json::Value;
 use shoal_catalog::{CatalogChange, CommitError, CommitResult, StoredObject, find_item};
 use shoal_core::{Error, ErrorKind, Result};
 
+use crate::conflicts::check_history;
 use crate::plan::{Change, DataFile, WritePlan};
 use crate::snapshots::{find_next_sequence_number, prepare_snapshot};
 use crate::{Writer, list_items};
@@ -184,9 +185,22 @@ impl Writer {
         };
         let layout =
             plan.layout.as_ref().ok_or_else(|| Error::internal("a snapshot needs a layout"))?;
-        let snapshot =
-            prepare_snapshot(&self.storage, metadata, plan.id as i64, layout, files, keeps_rows)
-                .await?;
+        let (delete_files, files): (Vec<_>, Vec<_>) =
+            files.iter().cloned().partition(|it| it.deleted_url.is_some());
+        if let Some(changes) = &layout.row_changes {
+            check_history(plan, metadata, changes.read_snapshot_id)?;
+        }
+        let delete_files = self.assign_partitions(plan, metadata, delete_files).await?;
+        let snapshot = prepare_snapshot(
+            &self.storage,
+            metadata,
+            plan.id as i64,
+            layout,
+            &files,
+            &delete_files,
+            keeps_rows,
+        )
+        .await?;
         updates.extend(snapshot.updates);
         Ok(PreparedChange { base, updates, urls: snapshot.urls })
     }

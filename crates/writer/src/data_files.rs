@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, UInt32Array, new_null_array};
-use arrow::compute::take_record_batch;
+use arrow::compute::{filter_record_batch, take_record_batch};
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::execution::memory_pool::MemoryReservation;
 use parquet::arrow::ArrowWriter;
@@ -20,6 +20,7 @@ use uuid::Uuid;
 use crate::partitions::{Partitioner, get_constant};
 use crate::plan::{DataFile, FileLayout};
 use crate::report_encoding_error;
+use crate::row_changes::{FILE_PATH_FIELD_ID, RemovedRows, create_delete_batches};
 use crate::schemas::{conform_array, parse_fields};
 use crate::statistics::collect_metrics;
 
@@ -33,23 +34,22 @@ const COLUMN_OVERHEAD_BYTES: usize = 64 << 10;
 pub(crate) struct RowShaper {
     pub schema: SchemaRef,
     pub partitioner: Partitioner,
-    column_indices: Vec<usize>,
 }
 
 impl RowShaper {
     pub(crate) fn new(layout: &FileLayout) -> Result<Self> {
         let fields = parse_fields(&layout.schema)?;
         let partitioner = Partitioner::new(&layout.spec, &fields)?;
-        Ok(Self {
-            schema: Arc::new(Schema::new(fields)),
-            partitioner,
-            column_indices: layout.column_indices.clone(),
-        })
+        Ok(Self { schema: Arc::new(Schema::new(fields)), partitioner })
     }
 
-    pub(crate) fn shape_batch(&self, batch: &RecordBatch) -> Result<RecordBatch> {
-        let columns = self.schema.fields().iter().enumerate().map(|(index, field)| {
-            let column = match self.column_indices.iter().position(|&it| it == index) {
+    pub(crate) fn shape_batch(
+        &self,
+        batch: &RecordBatch,
+        sources: &[Option<usize>],
+    ) -> Result<RecordBatch> {
+        let columns = self.schema.fields().iter().zip(sources).map(|(field, &source)| {
+            let column = match source {
                 Some(source) => conform_array(batch.column(source), field)?,
                 None => new_null_array(field.data_type(), batch.num_rows()),
             };
@@ -73,7 +73,9 @@ struct OpenFile {
 
 pub(crate) struct DataFileWriter {
     shaper: RowShaper,
-    directory_url: String,
+    layout: FileLayout,
+    removed_rows: RemovedRows,
+    affected_row_count: i64,
     storage: Storage,
     reservation: MemoryReservation,
     open_files: FxHashMap<Box<[u8]>, OpenFile>,
@@ -89,7 +91,9 @@ impl DataFileWriter {
     ) -> Result<Self> {
         Ok(Self {
             shaper: RowShaper::new(layout)?,
-            directory_url: layout.directory_url.clone(),
+            layout: layout.clone(),
+            removed_rows: RemovedRows::default(),
+            affected_row_count: 0,
             storage,
             reservation,
             open_files: FxHashMap::default(),
@@ -99,7 +103,27 @@ impl DataFileWriter {
     }
 
     pub(crate) async fn write_batch(&mut self, batch: &RecordBatch) -> Result<()> {
-        let batch = self.shaper.shape_batch(batch)?;
+        let clauses = self.layout.clauses.clone();
+        let masks = self
+            .layout
+            .row_changes
+            .as_ref()
+            .map(|it| self.removed_rows.add_rows(batch, &clauses, it.is_merge))
+            .transpose()?;
+        for (index, clause) in clauses.iter().enumerate() {
+            let rows = masks
+                .as_ref()
+                .map_or(Ok(batch.clone()), |it| filter_record_batch(batch, &it[index]));
+            let rows = rows.map_err(report_encoding_error)?;
+            self.affected_row_count += rows.num_rows() as i64;
+            if let Some(sources) = &clause.sources {
+                self.write_rows(self.shaper.shape_batch(&rows, sources)?).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn write_rows(&mut self, batch: RecordBatch) -> Result<()> {
         if batch.num_rows() == 0 {
             return Ok(());
         } else if self.shaper.partitioner.fields.is_empty() {
@@ -127,6 +151,24 @@ impl DataFileWriter {
 
     pub(crate) async fn finish_files(mut self) -> Result<Vec<DataFile>> {
         while self.close_largest_file().await? {}
+        for (url, positions) in std::mem::take(&mut self.removed_rows.0) {
+            let mut batches = create_delete_batches(&url, &positions).peekable();
+            let schema = batches.peek().cloned().expect("a file has a removed row")?.schema();
+            let mut writer = create_writer(schema)?;
+            for batch in batches {
+                writer.write(&batch?).map_err(report_encoding_error)?;
+            }
+            self.close_file(OpenFile { writer, partition: Vec::new(), memory_bytes: 0 }).await?;
+            let file = self.closed_files.last_mut().expect("a file has just been closed");
+            // Equal bounds, which are not truncated, tell readers that it belongs to one data file.
+            for column in file.columns.iter_mut().filter(|it| it.field_id == FILE_PATH_FIELD_ID) {
+                column.bounds = Some((url.clone().into(), url.clone().into()));
+            }
+            file.deleted_url = Some(url.clone());
+        }
+        if let Some(file) = self.closed_files.first_mut() {
+            file.affected_row_count = self.affected_row_count;
+        }
         Ok(self.closed_files)
     }
 
@@ -180,8 +222,10 @@ impl DataFileWriter {
     ) -> Result<()> {
         let footer = writer.finish().map_err(report_encoding_error)?;
         let content = std::mem::take(writer.inner_mut());
-        let url = format!("{}/{}.parquet", self.directory_url, Uuid::new_v4().simple());
+        let url = format!("{}/{}.parquet", self.layout.directory_url, Uuid::new_v4().simple());
         self.closed_files.push(DataFile {
+            deleted_url: None,
+            affected_row_count: 0,
             url: url.clone(),
             size_bytes: content.len() as i64,
             row_count: footer.file_metadata().num_rows(),

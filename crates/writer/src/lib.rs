@@ -2,11 +2,14 @@
 //!
 //! - `planning` turns a statement into a `plan`, which the query's graph carries.
 //! - `data_files` divides rows by their `partitions` and writes them with `statistics`.
+//!   `row_changes` has the rows that a statement removes, and `conflicts` checks that it still may.
 //! - `protocol` commits the winning attempts' files exactly once, through steps in the ledger.
 //!   `changes` gives it each request to the catalog, and `snapshots` and `manifests` the content.
 //! - `operators` connects them to the executor, and `schemas` converts types.
 
 mod changes;
+mod columns;
+mod conflicts;
 mod data_files;
 mod manifests;
 mod operators;
@@ -14,6 +17,7 @@ mod partitions;
 mod plan;
 mod planning;
 mod protocol;
+mod row_changes;
 mod schemas;
 mod snapshots;
 mod statistics;

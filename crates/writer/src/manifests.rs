@@ -8,11 +8,11 @@ use serde_json::{Value, json};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_scan::Constant;
 
-use crate::data_files::RowShaper;
-use crate::partitions::PartitionField;
-use crate::plan::{ColumnMetrics, DataFile, FileLayout};
+use crate::partitions::{PartitionField, Partitioner};
+use crate::plan::{ColumnMetrics, DataFile};
 use crate::report_encoding_error;
-use crate::statistics::{encode_bound, find_extremes, is_nan};
+use crate::schemas::parse_fields;
+use crate::statistics::{decode_decimal, encode_bound, find_extremes, is_nan};
 
 /// The name, ID and type of each field of a manifest list, and its name in format 1 if that differs.
 const LIST_FIELDS: [(&str, i32, &str, &str); 13] = [
@@ -31,6 +31,7 @@ const LIST_FIELDS: [(&str, i32, &str, &str); 13] = [
     ("deleted_rows_count", 514, "long", ""),
 ];
 const ADDED_STATUS: i32 = 1;
+const DELETED_STATUS: i32 = 2;
 
 /// One entry of a manifest list.
 pub(crate) struct ManifestFile(Vec<(String, Avro)>);
@@ -42,20 +43,22 @@ pub(crate) struct SnapshotVersion {
     pub sequence_number: i64,
 }
 
-/// Returns a manifest that adds `files`, and its entry in a list if it is stored at `url`.
+/// Returns a manifest that adds `files`, and its entry in a list if it is stored at `url`. They are all
+/// data files or all delete files.
 pub(crate) fn encode_manifest(
     url: &str,
-    layout: &FileLayout,
+    (schema, spec): (&Value, &Value),
     files: &[DataFile],
     snapshot: SnapshotVersion,
 ) -> Result<(Bytes, ManifestFile)> {
-    let fields = RowShaper::new(layout)?.partitioner.fields;
+    let fields = Partitioner::new(spec, &parse_fields(schema)?)?.fields;
+    let has_deletes = files.iter().any(|it| it.deleted_url.is_some());
     let header = [
-        ("schema", layout.schema.to_string()),
-        ("schema-id", layout.schema["schema-id"].to_string()),
-        ("partition-spec", layout.spec["fields"].to_string()),
-        ("partition-spec-id", layout.spec["spec-id"].to_string()),
-        ("content", "data".to_owned()),
+        ("schema", schema.to_string()),
+        ("schema-id", schema["schema-id"].to_string()),
+        ("partition-spec", spec["fields"].to_string()),
+        ("partition-spec-id", spec["spec-id"].to_string()),
+        ("content", if has_deletes { "deletes" } else { "data" }.to_owned()),
     ];
     let entries = files.iter().map(|file| create_entry(file, &fields, snapshot.id));
     let content = encode_container(&create_entry_schema(&fields), &header, entries)?;
@@ -75,8 +78,8 @@ pub(crate) fn encode_manifest(
     let values = [
         url.into(),
         Avro::Long(content.len() as i64),
-        Avro::Int(layout.spec["spec-id"].as_i64().unwrap_or_default() as i32),
-        Avro::Int(0),
+        Avro::Int(spec["spec-id"].as_i64().unwrap_or_default() as i32),
+        Avro::Int(has_deletes.into()),
         snapshot.sequence_number.into(),
         snapshot.sequence_number.into(),
         snapshot.id.into(),
@@ -169,6 +172,51 @@ pub(crate) fn decode_manifest_list(url: &str, content: &[u8]) -> Result<Vec<Mani
     Reader::new(content).map_err(|it| report_error(&it))?.map(convert_entry).collect()
 }
 
+/// Returns the URL and the partition of each live file in the manifest of any writer.
+pub(crate) fn decode_partitions(url: &str, content: &[u8]) -> Result<Vec<(String, Vec<Constant>)>> {
+    let report_error = |cause: &dyn std::fmt::Display| {
+        Error::new(ErrorKind::Corrupt, format!("cannot read the partitions in {url}: {cause}"))
+    };
+    let mut partitions = Vec::new();
+    for entry in Reader::new(content).map_err(|it| report_error(&it))? {
+        let entry = entry.map_err(|it| report_error(&it))?;
+        let find_field = |name| find_value(find_value(&entry, "data_file")?, name);
+        let (Some(Avro::String(path)), Some(Avro::Record(fields))) =
+            (find_field("file_path"), find_field("partition"))
+        else {
+            return Err(report_error(&"an entry has no file_path or no partition"));
+        };
+        if find_value(&entry, "status") != Some(&DELETED_STATUS.into()) {
+            let values = fields.iter().map(|(name, value)| {
+                read_partition_value(value)
+                    .ok_or_else(|| report_error(&format!("{name} has an unknown type")))
+            });
+            partitions.push((path.clone(), values.collect::<Result<_>>()?));
+        }
+    }
+    Ok(partitions)
+}
+
+fn read_partition_value(value: &Avro) -> Option<Constant> {
+    Some(match value {
+        Avro::Union(_, value) => return read_partition_value(value),
+        Avro::Null => Constant::Null,
+        &Avro::Boolean(value) => Constant::Boolean(value),
+        &(Avro::Int(value) | Avro::Date(value)) => Constant::Integer(value.into()),
+        &(Avro::Long(value)
+        | Avro::TimeMicros(value)
+        | Avro::TimestampMicros(value)
+        | Avro::LocalTimestampMicros(value)) => Constant::Integer(value),
+        &Avro::Float(value) => Constant::Float(value.into()),
+        &Avro::Double(value) => Constant::Float(value),
+        Avro::String(text) => Constant::String(text.clone()),
+        Avro::Bytes(bytes) | Avro::Fixed(_, bytes) => Constant::Binary(bytes.clone()),
+        Avro::Uuid(uuid) => Constant::Binary(uuid.as_bytes().into()),
+        Avro::Decimal(value) => decode_decimal(&Vec::try_from(value).ok()?),
+        _ => return None,
+    })
+}
+
 /// Returns the field `name` of `record`, unless it is absent or NULL.
 fn find_value<'a>(record: &'a Avro, name: &str) -> Option<&'a Avro> {
     let Avro::Record(fields) = record else { return None };
@@ -208,6 +256,7 @@ fn create_entry_schema(partition: &[PartitionField]) -> Value {
             132,
             json!({"type": "array", "element-id": 133, "items": "long"}),
         ),
+        define_optional("referenced_data_file", 143, "string".into()),
     ];
     let entry = [
         define_field("status", 0, "int".into()),
@@ -233,7 +282,7 @@ fn create_entry(file: &DataFile, fields: &[PartitionField], snapshot_id: i64) ->
         )
     });
     let data_file = create_record([
-        ("content", Avro::Int(0)),
+        ("content", Avro::Int(file.deleted_url.is_some().into())),
         ("file_path", file.url.as_str().into()),
         ("file_format", "PARQUET".into()),
         ("partition", Avro::Record(partition.collect())),
@@ -251,6 +300,7 @@ fn create_entry(file: &DataFile, fields: &[PartitionField], snapshot_id: i64) ->
                 file.split_offsets.iter().map(|&it| it.into()).collect(),
             ))),
         ),
+        ("referenced_data_file", create_option(file.deleted_url.clone().map(Avro::String))),
     ]);
     create_record([
         ("status", ADDED_STATUS.into()),

@@ -61,7 +61,7 @@ impl Writer {
         let plan: WritePlan =
             serde_json::from_slice(&operator.plan).map_err(report_encoding_error)?;
         let column = match operator.phase {
-            WritePhase::HashPartitions => return hash_partitions(&plan, input, schema),
+            WritePhase::HashPartitions => return hash_partitions(plan, input, schema),
             WritePhase::WriteFiles => self.write_files(plan, input, context).boxed(),
             WritePhase::Commit => self.commit_input(plan, input, context).boxed(),
         };
@@ -125,16 +125,35 @@ impl Writer {
     }
 }
 
-fn hash_partitions(plan: &WritePlan, input: BatchStream, schema: SchemaRef) -> Result<BatchStream> {
-    let shaper = RowShaper::new(
-        plan.layout.as_ref().ok_or_else(|| Error::internal("partitions need a layout"))?,
-    )?;
+/// All changes of one data file meet in one task, which so notices a row that is changed twice.
+fn hash_partitions(plan: WritePlan, input: BatchStream, schema: SchemaRef) -> Result<BatchStream> {
+    let layout = plan.layout.ok_or_else(|| Error::internal("partitions need a layout"))?;
+    let shaper = RowShaper::new(&layout)?;
+    let compute_hashes = move |batch: &RecordBatch| -> Result<Vec<u64>> {
+        if layout.row_changes.is_some() {
+            let new_row_hash = rand::random();
+            return Ok(batch
+                .column(0)
+                .as_string_view()
+                .iter()
+                .map(|url| url.map_or(new_row_hash, |it| xxh3_64(it.as_bytes())))
+                .collect());
+        }
+        let rows =
+            shaper.shape_batch(batch, layout.clauses[0].sources.as_deref().unwrap_or_default())?;
+        Ok(shaper
+            .partitioner
+            .compute_partitions(&rows)?
+            .1
+            .iter()
+            .map(|key| xxh3_64(key.data()))
+            .collect())
+    };
     let add_hashes = move |batch: DataFusionResult<RecordBatch>| {
         let batch = batch?;
-        let shaped = shaper.shape_batch(&batch).map_err(wrap_error)?;
-        let (_, keys) = shaper.partitioner.compute_partitions(&shaped).map_err(wrap_error)?;
-        let hashes =
-            Int64Array::from_iter_values(keys.iter().map(|key| xxh3_64(key.data()) as i64));
+        let hashes = Int64Array::from_iter_values(
+            compute_hashes(&batch).map_err(wrap_error)?.into_iter().map(|it| it as i64),
+        );
         Ok(RecordBatch::try_new(
             schema.clone(),
             [batch.columns(), &[Arc::new(hashes) as ArrayRef]].concat(),

@@ -62,12 +62,33 @@ pub(crate) struct FileLayout {
     /// Iceberg's JSON for the schema and the partition spec.
     pub schema: Value,
     pub spec: Value,
-    /// For each column of the input, its index in `schema`. The others are NULL.
-    pub column_indices: Vec<usize>,
+    /// An input that has no `row_changes` has one clause, which applies to all rows.
+    pub clauses: Vec<RowClause>,
+    pub row_changes: Option<RowChanges>,
+}
+
+/// Marks `DELETE`, `UPDATE` and `MERGE`, whose input rows begin with their identity and their clause.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RowChanges {
+    pub is_merge: bool,
+    /// `None` if the table had none.
+    pub read_snapshot_id: Option<i64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RowClause {
+    pub removes_row: bool,
+    /// If it adds a row: for each column of the table, its index in the input, or `None` for NULL.
+    pub sources: Option<Vec<Option<usize>>>,
+}
+
+/// A file of rows, or of the positions of deleted ones.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct DataFile {
+    /// The data file that the positions are in. Its partition is found only at the commit.
+    pub deleted_url: Option<String>,
+    /// The sum over all files of a write is the number of rows that it reports.
+    pub affected_row_count: i64,
     pub url: String,
     pub size_bytes: i64,
     pub row_count: i64,

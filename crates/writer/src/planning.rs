@@ -2,23 +2,24 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{Fields, Schema, SchemaRef};
+use arrow::datatypes::{Fields, SchemaRef};
 use chrono::Utc;
 use futures::future::BoxFuture;
 use serde_json::{Value, json};
 use shoal_catalog::{
     ObjectKind, StoredObject, find_equal_item, find_item, get_metadata_directory, is_valid_name,
 };
-use shoal_core::{Error, ErrorKind, Result};
+use shoal_core::{Error, ErrorKind, Result, Snapshots};
 use shoal_ledger::WriteMarker;
 use shoal_planner::{PlanRef, WriteOperator, WritePhase};
 use shoal_sql::{Dialect, OnConflict, Session, TableDefinition, Write, WriteAction};
 use uuid::Uuid;
 
 use crate::changes::WRITE_ID_KEY;
+use crate::columns::{find_columns, map_columns};
 use crate::data_files::RowShaper;
-use crate::plan::{Change, FileLayout, WritePlan};
-use crate::schemas::{SchemaBuilder, parse_fields};
+use crate::plan::{Change, FileLayout, RowClause, WritePlan};
+use crate::schemas::SchemaBuilder;
 use crate::{
     Writer, create_result_schema, create_unsupported_error, list_items, report_encoding_error,
 };
@@ -36,18 +37,28 @@ pub struct PreparedWrite {
 }
 
 impl PreparedWrite {
-    /// Returns the plan that writes and commits `rows`, and its columns.
-    pub fn create_plan(&self, rows: PlanRef) -> Result<(PlanRef, SchemaRef)> {
+    /// Returns the plan that writes and commits `rows`, and its columns. `snapshots` are those of `rows`.
+    pub fn create_plan(
+        &self,
+        rows: PlanRef,
+        snapshots: &Snapshots,
+    ) -> Result<(PlanRef, SchemaRef)> {
         let mut plan = self.plan.clone();
         if let Some(layout) = &mut plan.layout {
-            layout.column_indices.truncate(rows.schema().fields().len());
+            for source in layout.clauses.iter_mut().flat_map(|it| it.sources.iter_mut().flatten()) {
+                source.take_if(|index| *index >= rows.schema().fields().len());
+            }
+            if let Some(changes) = &mut layout.row_changes {
+                changes.read_snapshot_id = snapshots
+                    .get(&format!("{}.{}", plan.namespace, plan.name))
+                    .and_then(|it| it.parse().ok());
+            }
         }
         let operator = WriteOperator {
             phase: WritePhase::Commit,
-            is_partitioned: plan
-                .layout
-                .as_ref()
-                .is_some_and(|it| !list_items(&it.spec["fields"]).is_empty()),
+            is_partitioned: plan.layout.as_ref().is_some_and(|it| {
+                it.row_changes.is_some() || !list_items(&it.spec["fields"]).is_empty()
+            }),
             plan: serde_json::to_vec(&plan).map_err(report_encoding_error)?.into(),
         };
         Ok((operator.create_plan(WritePhase::Commit, rows), create_result_schema(&plan.command)))
@@ -127,7 +138,11 @@ impl Target<'_> {
         FileLayout {
             directory_url: format!("{}/{:016x}", data_url.trim_end_matches('/'), self.plan_id),
             metadata_url: get_metadata_directory(metadata),
-            column_indices: (0..list_items(&schema["fields"]).len()).collect(),
+            clauses: vec![RowClause {
+                removes_row: false,
+                sources: Some((0..list_items(&schema["fields"]).len()).map(Some).collect()),
+            }],
+            row_changes: None,
             schema: schema.clone(),
             spec: spec.clone(),
         }
@@ -170,7 +185,7 @@ impl Writer {
         let (namespace, name, existing) = self.resolve_target(session, write).await?;
         let target = Target { write, namespace, name, existing, plan_id };
         let Target { namespace, existing, .. } = &target;
-        let (mut layout, mut has_rows) = (None, false);
+        let (mut layout, mut input_columns, mut has_rows) = (None, None, false);
         let change = match &write.action {
             WriteAction::CreateTable { on_conflict: OnConflict::Skip, .. }
             | WriteAction::CreateView { on_conflict: OnConflict::Skip, .. }
@@ -193,14 +208,12 @@ impl Writer {
                 (layout, has_rows) = (Some(new_layout), definition.has_rows);
                 change
             }
-            WriteAction::Insert | WriteAction::Truncate => {
+            WriteAction::Insert | WriteAction::Truncate | WriteAction::ChangeRows { .. } => {
                 let table = target.get_writable_table()?;
                 let mut current = target.create_current_layout(&table.metadata)?;
-                if !write.columns.is_empty() {
-                    current.column_indices =
-                        find_columns(&current.schema, &write.columns, session.get_dialect())?;
-                }
-                (layout, has_rows) = (Some(current), matches!(write.action, WriteAction::Insert));
+                input_columns = Some(map_columns(&mut current, write, session.get_dialect())?);
+                (layout, has_rows) =
+                    (Some(current), !matches!(write.action, WriteAction::Truncate));
                 let expected_fields =
                     select_fields(&table.metadata, &["format-version", "current-schema-id"]);
                 Change::UpdateTable {
@@ -257,12 +270,8 @@ impl Writer {
                 Change::DropNamespace
             }
         };
-        let mut target_columns = None;
-        if let Some(layout) = &layout {
-            let schema = RowShaper::new(layout)?.schema.project(&layout.column_indices);
-            target_columns = Some(Arc::new(schema.map_err(report_encoding_error)?))
-                .filter(|_: &Arc<Schema>| has_rows);
-        }
+        let table_columns = layout.as_ref().map(RowShaper::new).transpose()?.map(|it| it.schema);
+        let target_columns = input_columns.or(table_columns).filter(|_| has_rows);
         let Target { namespace, name, .. } = target;
         Ok(PreparedWrite {
             plan: WritePlan {
@@ -506,28 +515,6 @@ fn create_view_version(session: &Session, sql: &str, target: &Target) -> Value {
         "default-namespace": Vec::from_iter(namespace.as_ref().unwrap_or(&target.namespace).split('.')),
         "representations": [{"type": "sql", "sql": sql, "dialect": dialect}],
     })
-}
-
-/// Returns the index of each of `names` in `schema`. Trino's names ignore case.
-fn find_columns(schema: &Value, names: &[String], dialect: Dialect) -> Result<Vec<usize>> {
-    let fields = parse_fields(schema)?;
-    let mut indices = Vec::new();
-    for name in names {
-        let is_match =
-            |it: &String| it == name || dialect == Dialect::Trino && it.to_lowercase() == *name;
-        let index = fields.iter().position(|it| is_match(it.name()));
-        let index = index.ok_or_else(|| {
-            Error::new(ErrorKind::UndefinedColumn, format!("the table has no column {name:?}"))
-        })?;
-        if indices.contains(&index) {
-            return Err(Error::new(
-                ErrorKind::InvalidQuery,
-                format!("column {name:?} is specified more than once"),
-            ));
-        }
-        indices.push(index);
-    }
-    Ok(indices)
 }
 
 fn select_fields(metadata: &Value, keys: &[&str]) -> Value {

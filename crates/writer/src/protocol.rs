@@ -123,6 +123,11 @@ impl Commit<'_> {
     /// Returns `false` if the next try should wait. An error is the ledger's.
     async fn advance_commit(&mut self) -> Result<bool> {
         let writer = self.history.writer;
+        if self.files.is_empty()
+            && matches!(self.plan.change, Change::UpdateTable { keeps_rows: true, .. })
+        {
+            return self.history.append_step(Step::Ended(Ok(()))).await;
+        }
         let is_late = writer.ledger.get_store_time() > self.deadline;
         let requests = self.history.list_unanswered_requests();
         let (observation, table) =
@@ -288,7 +293,7 @@ impl Writer {
             Commit { history, plan: *plan, files, deadline, progress, last_error: None };
         let outcome = commit.run_to_end().await?;
         _ = self.delete_files(&commit.history.steps).await;
-        let row_count = commit.files.iter().map(|it| it.row_count).sum();
+        let row_count = commit.files.iter().map(|it| it.affected_row_count).sum();
         Ok(Some(match (outcome, &commit.plan.change) {
             (
                 Err(Error { kind: ErrorKind::DuplicateTable, .. }),

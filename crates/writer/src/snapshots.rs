@@ -1,5 +1,7 @@
 //! Writes the manifests of a new snapshot.
 
+use std::collections::BTreeMap;
+
 use chrono::Utc;
 use serde_json::{Value, json};
 use shoal_catalog::find_item;
@@ -33,15 +35,29 @@ pub(crate) async fn prepare_snapshot(
     id: i64,
     layout: &FileLayout,
     files: &[DataFile],
+    delete_files: &BTreeMap<i32, Vec<DataFile>>,
     keeps_rows: bool,
 ) -> Result<PreparedSnapshot> {
     let version = SnapshotVersion { id, sequence_number: find_next_sequence_number(metadata) };
     let parent = find_item(&metadata["snapshots"], "snapshot-id", &metadata["current-snapshot-id"]);
     let parent_id = parent.and_then(|it| it["snapshot-id"].as_i64());
     let (mut manifests, mut urls, attempt_id) = (Vec::new(), Vec::new(), Uuid::new_v4());
-    for (index, files) in files.chunks(MAX_MANIFEST_FILE_COUNT).enumerate() {
+    let mut groups = vec![(&layout.spec, files)];
+    for (&spec_id, files) in delete_files {
+        let spec = find_item(&metadata["partition-specs"], "spec-id", &spec_id.into());
+        groups.push((
+            spec.ok_or_else(|| {
+                create_unsupported_error("deletes for a file whose partition spec is missing")
+            })?,
+            files,
+        ));
+    }
+    let chunks = groups
+        .iter()
+        .flat_map(|&(spec, files)| files.chunks(MAX_MANIFEST_FILE_COUNT).map(move |it| (spec, it)));
+    for (index, (spec, files)) in Vec::from_iter(chunks).into_iter().enumerate() {
         let url = format!("{}/{attempt_id}-m{index}.avro", layout.metadata_url);
-        let (content, manifest) = encode_manifest(&url, layout, files, version)?;
+        let (content, manifest) = encode_manifest(&url, (&layout.schema, spec), files, version)?;
         storage.write_object(&url, content).await?;
         manifests.push(manifest);
         urls.push(url);
@@ -61,7 +77,12 @@ pub(crate) async fn prepare_snapshot(
     let list_url = format!("{}/snap-{id}-1-{attempt_id}.avro", layout.metadata_url);
     storage.write_object(&list_url, encode_manifest_list(manifests, version, parent_id)?).await?;
 
-    let operation = if keeps_rows || parent.is_none() { "append" } else { "overwrite" };
+    let delete_files = Vec::from_iter(delete_files.values().flatten().cloned());
+    let operation = match (delete_files.is_empty(), files.is_empty()) {
+        (true, _) if keeps_rows || parent.is_none() => "append",
+        (_, true) => "delete",
+        _ => "overwrite",
+    };
     let mut snapshot = json!({
         "snapshot-id": id,
         "sequence-number": version.sequence_number,
@@ -69,7 +90,7 @@ pub(crate) async fn prepare_snapshot(
         "timestamp-ms": Utc::now().timestamp_millis().max(metadata["last-updated-ms"].as_i64().unwrap_or_default()),
         "manifest-list": list_url,
         "schema-id": layout.schema["schema-id"],
-        "summary": create_summary(operation, kept_parent, files),
+        "summary": create_summary(operation, kept_parent, files, &delete_files),
     });
     if let Some(parent_id) = parent_id {
         snapshot["parent-snapshot-id"] = parent_id.into();
@@ -92,14 +113,19 @@ pub(crate) async fn prepare_snapshot(
 }
 
 /// A total that `kept_parent` lacks is omitted.
-fn create_summary(operation: &str, kept_parent: Option<&Value>, files: &[DataFile]) -> Value {
+fn create_summary(
+    operation: &str,
+    kept_parent: Option<&Value>,
+    files: &[DataFile],
+    delete_files: &[DataFile],
+) -> Value {
     let mut summary = json!({"operation": operation, "engine-name": "shoal"});
     for (name, added) in [
         ("data-files", files.len() as i64),
         ("records", files.iter().map(|it| it.row_count).sum()),
-        ("files-size", files.iter().map(|it| it.size_bytes).sum()),
-        ("delete-files", 0),
-        ("position-deletes", 0),
+        ("files-size", files.iter().chain(delete_files).map(|it| it.size_bytes).sum()),
+        ("delete-files", delete_files.len() as i64),
+        ("position-deletes", delete_files.iter().map(|it| it.row_count).sum()),
         ("equality-deletes", 0),
     ] {
         let key = format!("total-{name}");

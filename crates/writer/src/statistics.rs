@@ -21,7 +21,6 @@ pub(crate) fn collect_metrics(footer: &ParquetMetaData) -> Vec<ColumnMetrics> {
         };
         let bounds = chunks().filter(has_values).map(read_bounds).collect::<Option<Vec<_>>>();
         let bounds = bounds.and_then(|it| find_extremes(it.iter().flatten()));
-        // Decimals are big-endian whatever their size.
         let width = if chunks().any(|it| {
             it.column_type() == parquet::basic::Type::INT32
                 || it.column_type() == parquet::basic::Type::FLOAT
@@ -52,13 +51,8 @@ fn read_bounds(chunk: &ColumnChunkMetaData) -> Option<[Constant; 2]> {
         matches!(chunk.column_descr().logical_type_ref(), Some(LogicalType::Decimal { .. }));
     let convert_integer =
         |it: i64| if is_decimal { Constant::Decimal(it.into()) } else { Constant::Integer(it) };
-    let convert_bytes = |bytes: &[u8]| match bytes.first() {
-        Some(&first) if is_decimal => Constant::Decimal(
-            bytes
-                .iter()
-                .fold((first as i8 >> 7).into(), |sum: i128, &it| sum << 8 | i128::from(it)),
-        ),
-        _ => Constant::Binary(bytes.to_vec()),
+    let convert_bytes = |bytes: &[u8]| {
+        if is_decimal { decode_decimal(bytes) } else { Constant::Binary(bytes.to_vec()) }
     };
     let statistics = chunk.statistics()?;
     let bounds = match statistics {
@@ -74,6 +68,12 @@ fn read_bounds(chunk: &ColumnChunkMetaData) -> Option<[Constant; 2]> {
         _ => [statistics.min_bytes_opt()?, statistics.max_bytes_opt()?].map(convert_bytes),
     };
     (!bounds.iter().any(is_nan)).then_some(bounds)
+}
+
+/// `bytes` are a big-endian number in two's complement.
+pub(crate) fn decode_decimal(bytes: &[u8]) -> Constant {
+    let sign = bytes.first().map_or(0, |&first| i128::from(first as i8 >> 7));
+    Constant::Decimal(bytes.iter().fold(sign, |sum, &it| sum << 8 | i128::from(it)))
 }
 
 pub(crate) fn is_nan(value: &Constant) -> bool {

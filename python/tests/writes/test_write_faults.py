@@ -1,5 +1,6 @@
 """A confirmed write is in its table exactly once, and a failed one not at all."""
 
+import json
 import os
 import random
 import signal
@@ -30,6 +31,7 @@ def run_proxied_cluster(binary_directory, stand_in, directory, node_count):
         def forward():
             return forward_request(stand_in, request, body)
 
+        forward.body = body
         is_commit = request.command == "PUT" and request.path.endswith(".metadata.json")
         return cluster.send_commit(forward) if is_commit else forward()
 
@@ -62,12 +64,15 @@ def list_ids(cluster):
     return sorted(cluster.load_table("db.t").scan().to_arrow()["id"].to_pylist())
 
 
-def hold_first_commit(cluster):
+def hold_first_commit(cluster, holds_repetitions=False):
     """Return the events that the commit has arrived, may continue, and has been forwarded."""
     has_arrived, may_continue, is_forwarded = (threading.Event() for _ in range(3))
 
+    snapshot_ids = []
+
     def send_commit(forward):
-        if has_arrived.is_set():
+        snapshot_ids.append(json.loads(forward.body)["current-snapshot-id"])
+        if has_arrived.is_set() and not (holds_repetitions and snapshot_ids[-1] == snapshot_ids[0]):
             return forward()
         has_arrived.set()
         may_continue.wait(60)

@@ -1,15 +1,17 @@
 //! Plans scans of one snapshot.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::hash::Hash;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::Statistics;
+use datafusion::parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use futures::future::try_join;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use shoal_core::{Result, TableVersion};
-use shoal_scan::{ScanSpec, contains_field_id, get_field_id};
+use shoal_scan::{Constant, POSITION_FIELD_ID, ScanSpec, contains_field_id, get_field_id};
+use shoal_sql::ROW_IDENTITY_COLUMNS;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::delete_index::DeleteIndex;
@@ -20,6 +22,9 @@ use crate::query_types::derive_query_type;
 use crate::scan_plan::ScanPlan;
 use crate::statistics::StatisticsBuilder;
 use crate::{create_corrupt_error, create_unsupported_error};
+
+/// Iceberg's field ID for the URL of a row's file.
+const FILE_PATH_FIELD_ID: i32 = 2147483646;
 
 const MAX_CONCURRENT_MANIFEST_LOADS: usize = 64;
 
@@ -67,6 +72,40 @@ impl PinnedSnapshot {
         let TableMetadata { table_id, content_digest, .. } = *self.metadata;
         (table_id, content_digest, self.get_snapshot_id(), self.get_schema()).hash(&mut hasher);
         hasher.digest128()
+    }
+
+    /// Adds the columns that identify each row.
+    pub(crate) fn add_row_identities(&mut self) {
+        let types =
+            [(DataType::Utf8View, FILE_PATH_FIELD_ID), (DataType::Int64, POSITION_FIELD_ID)];
+        let identities =
+            ROW_IDENTITY_COLUMNS.into_iter().zip(types).map(|(name, (data_type, id))| {
+                Arc::new(
+                    Field::new(name, data_type, true)
+                        .with_metadata([(PARQUET_FIELD_ID_META_KEY, id.to_string())]),
+                )
+            });
+        let columns = self.get_schema().fields().iter().cloned().chain(identities);
+        self.schema.query_schema = Arc::new(Schema::new(Vec::from_iter(columns)));
+    }
+
+    /// Returns the URL and the spec of each manifest that has one of the data files at `urls`.
+    pub(crate) async fn find_manifests(&self, urls: &HashSet<&str>) -> Result<Vec<(String, i32)>> {
+        let Some((_, list)) = &self.snapshot else { return Ok(Vec::new()) };
+        let (indexes, _) = select_manifests(list, &Predicate::TRUE);
+        let mut manifests =
+            self.load_manifests(list, indexes.clone(), MAX_CONCURRENT_MANIFEST_LOADS);
+        let mut found = Vec::new();
+        for entry in indexes.into_iter().map(|index| &list.manifests[index]) {
+            if manifests
+                .try_next()
+                .await?
+                .is_some_and(|it| it.files.iter().any(|file| urls.contains(&*file.url)))
+            {
+                found.push((entry.url.to_string(), entry.spec_id.unwrap_or_default()));
+            }
+        }
+        Ok(found)
     }
 
     pub(crate) fn get_schema(&self) -> &SchemaRef {
@@ -131,6 +170,7 @@ impl PinnedSnapshot {
         let is_needed = |field_id| {
             columns.fields().iter().chain(keys.fields()).any(|it| contains_field_id(it, field_id))
         };
+        let has_path = is_needed(FILE_PATH_FIELD_ID);
         let checked_ids = list_checked_ids(&columns, &list.column_types);
         let mut manifests = self.load_manifests(list, data_indexes, concurrency);
         while !plan.is_complete()
@@ -149,6 +189,9 @@ impl PinnedSnapshot {
             plan.add_files(&predicate, &manifest.bounds, |index| {
                 let file = &manifest.files[index];
                 let mut split = file.create_split(is_needed);
+                split.constants.extend(
+                    has_path.then(|| (FILE_PATH_FIELD_ID, Constant::String(file.url.to_string()))),
+                );
                 split.column_bounds = (checked_columns.iter())
                     .filter_map(|(id, column)| {
                         let KeyRange { lower, upper } = column.get_bounds(index).range;

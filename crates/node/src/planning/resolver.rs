@@ -13,7 +13,9 @@ use parking_lot::Mutex;
 use shoal_catalog::{CatalogObject, MetadataTableKind, Table, TableVersions, check_field_uses};
 use shoal_core::{Error, ErrorKind, Result, Snapshots, TableVersion};
 use shoal_pgcatalog::SystemCatalog;
-use shoal_sql::{Dialect, Relation, Session, TableName, TableResolver, ViewBinding};
+use shoal_sql::{
+    Dialect, ROW_IDENTITY_SUFFIX, Relation, Session, TableName, TableResolver, ViewBinding,
+};
 use tokio::sync::OnceCell;
 
 use crate::planning::metadata::Tables;
@@ -112,10 +114,18 @@ impl<'a> SnapshotRecorder<'a> {
         if let Some(relation) = self.find_metadata_table(name).await? {
             return Ok(relation);
         }
-        let table = match self.pin_object(&name.namespace, &name.name).await? {
+        let plain_name = name.name.strip_suffix(ROW_IDENTITY_SUFFIX);
+        let name = &TableName { name: plain_name.unwrap_or(&name.name).to_owned(), ..name.clone() };
+        let report_other_kind =
+            || Error::new(ErrorKind::UndefinedTable, format!("\"{name}\" is not an Iceberg table"));
+        let mut table = match self.pin_object(&name.namespace, &name.name).await? {
             CatalogObject::Table(versions) => versions.load_table(&name.version).await?,
+            CatalogObject::View(_) if plain_name.is_some() => return Err(report_other_kind()),
             CatalogObject::View(view) => return Ok(Relation::View(view)),
         };
+        if plain_name.is_some() {
+            table = table.with_row_identities().ok_or_else(report_other_kind)?.into();
+        }
         if let Some(snapshot_id) = table.get_snapshot_id() {
             // If a query reads several versions of a table, its status shows the current one.
             let mut snapshots = self.snapshots.lock();
@@ -185,7 +195,7 @@ impl TableResolver for SnapshotRecorder<'_> {
 
     fn is_hidden(&self, name: &TableName) -> bool {
         let is_readable = |it| self.session.get_grants().can_read_table(&name.namespace, it);
-        !is_readable(&name.name)
+        !is_readable(name.name.strip_suffix(ROW_IDENTITY_SUFFIX).unwrap_or(&name.name))
             && !MetadataTableKind::split_name(&name.name).is_some_and(|(it, _)| is_readable(it))
     }
 

@@ -26,7 +26,7 @@ impl QueryPlanner {
         let writer = self.get_writer(session, write)?;
         // Only the columns of an existing table decide the types of parameters.
         let query = match write.action {
-            WriteAction::Insert => query.with_target_columns(
+            WriteAction::Insert | WriteAction::ChangeRows { .. } => query.with_target_columns(
                 writer
                     .prepare_write(session, write, std::future::pending().boxed())
                     .await?
@@ -73,7 +73,7 @@ impl QueryPlanner {
             }
             None => Arc::new(EmptyExec::new(Arc::new(Schema::empty()))),
         };
-        let (plan, schema) = prepared.create_plan(rows)?;
+        let (plan, schema) = prepared.create_plan(rows, &tables.snapshots.lock())?;
         Ok((PlannedQuery { plan, schema }, prepared.create_marker()))
     }
 

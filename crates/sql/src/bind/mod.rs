@@ -106,7 +106,11 @@ impl<'a> Binder<'a> {
             self.values_targets = targets.cloned();
         }
         let has_column_list = query.get_write().is_some_and(|it| !it.columns.is_empty());
-        let mut query = self.bind_result_query(tree)?;
+        let mut query = if targets.is_some() {
+            self.bind_written_query(tree)?
+        } else {
+            self.bind_result_query(tree)?
+        };
         for (index, column) in
             query.columns.iter_mut().enumerate().filter(|it| it.1.name.is_empty())
         {

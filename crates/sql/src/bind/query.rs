@@ -68,6 +68,11 @@ impl Binder<'_> {
         self.bind_query_for(query, Consumer::Client)
     }
 
+    /// The types of literals and parameters stay unknown, for the written columns to decide.
+    pub(super) fn bind_written_query(&mut self, query: &ast::Query) -> Result<BoundQuery> {
+        self.bind_query_for(query, Consumer::SetOperation)
+    }
+
     pub(super) fn bind_query(&mut self, query: &ast::Query) -> Result<BoundQuery> {
         self.bind_query_for(query, Consumer::Query)
     }

@@ -55,7 +55,10 @@ pub(crate) use self::tokens::{COLLATIONS, get_expanded_row, is_distinct_marker, 
 pub(crate) use self::trino::get_type_text;
 pub(crate) use self::views::{ViewQuery, parse_view_query};
 pub(crate) use self::windows::get_exclusion;
-pub use self::writes::{COMMAND_METADATA_KEY, OnConflict, TableDefinition, Write, WriteAction};
+pub use self::writes::{
+    COMMAND_METADATA_KEY, OnConflict, ROW_IDENTITY_COLUMNS, ROW_IDENTITY_SUFFIX, RowClause,
+    TableDefinition, Write, WriteAction,
+};
 use crate::dialects::Dialect;
 
 const DIALECT: dialect::ShoalDialect = dialect::ShoalDialect { is_trino: false };

@@ -1,0 +1,128 @@
+//! The statements that change a catalog. Each is a [`Query`] for its rows or columns, with a [`Write`].
+
+mod definitions;
+mod parser;
+mod row_changes;
+
+use datafusion::sql::sqlparser::ast;
+use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
+use shoal_core::Result;
+
+use self::parser::WriteParser;
+pub use self::row_changes::{ROW_IDENTITY_COLUMNS, ROW_IDENTITY_SUFFIX, RowClause};
+use super::{Query, Statement, TextCursor, create_query, create_unsupported_error, parse_tree};
+use crate::dialects::Dialect;
+
+/// The key under which the only column of a write's result has [`Write::get_command`].
+pub const COMMAND_METADATA_KEY: &str = "shoal.command";
+
+/// What a statement does with the rows of its query.
+#[derive(Clone, Debug)]
+pub struct Write {
+    /// The parts of the name of the table, view or schema.
+    pub name: Vec<String>,
+    /// The columns that the statement lists, if any.
+    pub columns: Vec<String>,
+    /// What happens to that object.
+    pub action: WriteAction,
+}
+
+/// The kind of a [`Write`].
+#[derive(Clone, Debug)]
+#[expect(missing_docs, reason = "the variants and fields are SQL's clauses")]
+pub enum WriteAction {
+    CreateTable { on_conflict: OnConflict, definition: TableDefinition },
+    CreateView { on_conflict: OnConflict, sql: String },
+    CreateSchema { on_conflict: OnConflict },
+    Insert,
+    ChangeRows { command: &'static str, clauses: Vec<RowClause> },
+    Truncate,
+    Drop { is_view: bool, is_optional: bool },
+    DropSchema { is_optional: bool },
+    Rename { is_view: bool, is_optional: bool, new_name: Vec<String> },
+}
+
+/// What `CREATE` does if the name is taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OnConflict {
+    /// The default.
+    Fail,
+    /// `IF NOT EXISTS`.
+    Skip,
+    /// `OR REPLACE`.
+    Replace,
+}
+
+/// The parts of `CREATE TABLE` other than its columns' names and types.
+#[derive(Clone, Debug, Default)]
+pub struct TableDefinition {
+    /// The columns that are `NOT NULL`.
+    pub required_columns: Vec<String>,
+    /// The column of each partition field, and its transform as Iceberg names it.
+    pub partitioning: Vec<(String, String)>,
+    /// The table's comment.
+    pub comment: Option<String>,
+    /// Whether the query's rows are written.
+    pub has_rows: bool,
+}
+
+impl Write {
+    /// Returns the statement's first words.
+    pub fn get_command(&self) -> &'static str {
+        match self.action {
+            WriteAction::CreateTable { .. } => "CREATE TABLE",
+            WriteAction::CreateView { .. } => "CREATE VIEW",
+            WriteAction::CreateSchema { .. } => "CREATE SCHEMA",
+            WriteAction::Insert => "INSERT",
+            WriteAction::ChangeRows { command, .. } => command,
+            WriteAction::Truncate => "TRUNCATE TABLE",
+            WriteAction::Drop { is_view: false, .. } => "DROP TABLE",
+            WriteAction::Drop { is_view: true, .. } => "DROP VIEW",
+            WriteAction::DropSchema { .. } => "DROP SCHEMA",
+            WriteAction::Rename { is_view: false, .. } => "ALTER TABLE",
+            WriteAction::Rename { is_view: true, .. } => "ALTER VIEW",
+        }
+    }
+
+    /// Returns PostgreSQL's command tag.
+    pub fn format_tag(&self, row_count: i64) -> String {
+        match &self.action {
+            WriteAction::Insert => format!("INSERT 0 {row_count}"),
+            WriteAction::ChangeRows { command, .. } => format!("{command} {row_count}"),
+            WriteAction::CreateTable { definition, .. } if definition.has_rows => {
+                format!("SELECT {row_count}")
+            }
+            _ => self.get_command().to_owned(),
+        }
+    }
+}
+
+/// Returns `None` for any other statement.
+pub(super) fn parse_write(
+    tokens: &[TokenWithSpan],
+    text: &str,
+    dialect: Dialect,
+) -> Result<Option<Statement>> {
+    let mut parser = WriteParser { tokens, dialect };
+    let commands = [("delete from", "DELETE"), ("update", "UPDATE"), ("merge into", "MERGE")];
+    let parsed = match commands.into_iter().find(|(words, _)| parser.take_words(words)) {
+        Some((_, command)) => Some(parser.parse_row_changes(command)?),
+        None => parser.parse_definition()?,
+    };
+    let Some((mut write, source)) = parsed else { return Ok(None) };
+    if let WriteAction::CreateView { sql, .. } = &mut write.action {
+        let mut cursor = TextCursor { rest: text, location: tokens[0].span.start };
+        cursor.advance_to(
+            source.first().ok_or_else(|| parser.report_expected("a query"))?.span.start,
+        );
+        *sql = cursor.rest.to_owned();
+    }
+    let ast::Statement::Query(tree) = parse_tree(&source, dialect)? else {
+        return Err(parser.report_expected("a query"));
+    };
+    let query = create_query(tree, text, dialect)?;
+    if query.is_catalog_query() {
+        return Err(create_unsupported_error("a write from the system catalogs"));
+    }
+    Ok(Some(Statement::Query(Query { write: Some(write.into()), ..query })))
+}

@@ -1,0 +1,91 @@
+//! Checks that a statement which has read its table can still commit, and finds the partitions of the
+//! files that it removes rows from.
+
+use std::collections::{BTreeMap, HashSet};
+
+use serde_json::Value;
+use shoal_catalog::find_item;
+use shoal_core::{Error, ErrorKind, Result, TableVersion};
+
+use crate::Writer;
+use crate::manifests::decode_partitions;
+use crate::plan::{DataFile, WritePlan};
+
+/// Fails if a snapshot after `read_snapshot_id` may have changed what the statement should do.
+///
+/// A compaction changes no row. An append changes no row that was read, so it is allowed if the table's
+/// property for this command says `snapshot`.
+pub(crate) fn check_history(
+    plan: &WritePlan,
+    metadata: &Value,
+    read_snapshot_id: Option<i64>,
+) -> Result<()> {
+    let level =
+        &metadata["properties"][format!("write.{}.isolation-level", plan.command.to_lowercase())];
+    let mut id = metadata["current-snapshot-id"].as_i64().filter(|it| *it != -1);
+    for _ in 0..=crate::list_items(&metadata["snapshots"]).len() {
+        if id == read_snapshot_id {
+            return Ok(());
+        }
+        let Some(snapshot) = find_item(&metadata["snapshots"], "snapshot-id", &id.into()) else {
+            break;
+        };
+        match snapshot["summary"]["operation"].as_str() {
+            Some("replace") => {}
+            Some("append")
+                if level.as_str().is_some_and(|it| it.eq_ignore_ascii_case("snapshot")) => {}
+            _ => break,
+        }
+        id = snapshot["parent-snapshot-id"].as_i64();
+    }
+    Err(report_conflict(plan, "another commit has changed its rows"))
+}
+
+fn report_conflict(plan: &WritePlan, cause: &str) -> Error {
+    Error::new(
+        ErrorKind::WriteConflict,
+        format!("{} of {} has not committed, because {cause}", plan.command, plan.format_name()),
+    )
+}
+
+impl Writer {
+    /// Gives each of `delete_files` the partition of its data file, and groups them by its spec. Fails if
+    /// the current snapshot of `metadata` no longer has such a file.
+    pub(crate) async fn assign_partitions(
+        &self,
+        plan: &WritePlan,
+        metadata: &Value,
+        delete_files: Vec<DataFile>,
+    ) -> Result<BTreeMap<i32, Vec<DataFile>>> {
+        let mut unassigned = BTreeMap::from_iter(
+            delete_files.into_iter().filter_map(|it| Some((it.deleted_url.clone()?, it))),
+        );
+        let mut by_spec = BTreeMap::<_, Vec<_>>::new();
+        if let Some(snapshot_id) =
+            metadata["current-snapshot-id"].as_i64().filter(|_| !unassigned.is_empty())
+        {
+            let table = self
+                .catalog
+                .load_table(&plan.namespace, &plan.name, TableVersion::Snapshot(snapshot_id))
+                .await?;
+            let manifests = table
+                .find_manifests(&HashSet::from_iter(unassigned.keys().map(String::as_str)))
+                .await?;
+            for (url, spec_id) in manifests {
+                for (data_url, partition) in
+                    decode_partitions(&url, &self.storage.read(&url).await?)?
+                {
+                    by_spec.entry(spec_id).or_default().extend(
+                        unassigned.remove(&data_url).map(|it| DataFile { partition, ..it }),
+                    );
+                }
+            }
+        }
+        match unassigned.is_empty() {
+            true => Ok(by_spec),
+            false => {
+                Err(report_conflict(plan, "a file that it removes rows from has been rewritten"))
+            }
+        }
+    }
+}
