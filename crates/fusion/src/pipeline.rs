@@ -90,26 +90,40 @@ impl<'a> JoinParts<'a> {
 
 impl Pipeline {
     pub(crate) fn flatten(plan: &Arc<dyn ExecutionPlan>) -> Result<Self> {
-        if plan.fetch().is_some() {
+        Self::flatten_above(plan, None)
+    }
+
+    /// Like [`Self::flatten`], with the output of `source` in place of a scan's.
+    pub(crate) fn flatten_above(
+        plan: &Arc<dyn ExecutionPlan>,
+        source: Option<&Arc<dyn ExecutionPlan>>,
+    ) -> Result<Self> {
+        if source.is_some_and(|source| Arc::ptr_eq(source, plan)) {
+            Ok(Self::from_spec(Arc::new(ScanSpec::new(plan.name(), plan.schema()))))
+        } else if plan.fetch().is_some() {
             Err(create_fallback_error("an operator has a limit"))
         } else if let Some(scan) = plan.downcast_ref::<TableScanExec>() {
-            let (spec, fields) = (scan.get_spec().clone(), plan.schema().fields().to_vec());
-            let outputs = create_columns(0..fields.len());
-            Ok(Self { spec, fields, joins: Vec::new(), conditions: Vec::new(), outputs })
+            Ok(Self::from_spec(scan.get_spec().clone()))
         } else if let Some(filter) = plan.downcast_ref::<FilterExec>() {
-            let mut pipeline = Self::flatten(filter.input())?;
+            let mut pipeline = Self::flatten_above(filter.input(), source)?;
             for conjunct in split_conjunction(filter.predicate()) {
                 pipeline.conditions.push(pipeline.resolve(conjunct)?);
             }
             Ok(pipeline.project(filter.projection().as_deref()))
         } else if let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
-            let pipeline = Self::flatten(projection.input())?;
+            let pipeline = Self::flatten_above(projection.input(), source)?;
             let outputs = projection.expr().iter().map(|output| pipeline.resolve(&output.expr));
             Ok(Self { outputs: outputs.collect::<Result<_>>()?, ..pipeline })
         } else {
             let join = JoinParts::from_plan(plan)?;
             Self::flatten(join.probe)?.add_join(plan, &join)
         }
+    }
+
+    fn from_spec(spec: Arc<ScanSpec>) -> Self {
+        let fields = spec.schema.fields().to_vec();
+        let outputs = create_columns(0..fields.len());
+        Self { spec, fields, joins: Vec::new(), conditions: Vec::new(), outputs }
     }
 
     /// Rewrites an expression over the pipeline's output as one over its fields.

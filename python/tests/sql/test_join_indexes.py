@@ -18,6 +18,9 @@ QUERIES = [
     FROM freight.tracking_events e LEFT JOIN freight.shipments s USING (shipment_id)
     LEFT JOIN freight.invoices i ON i.shipment_id = e.shipment_id AND i.amount > 50
     GROUP BY 1, 2""",
+    """SELECT s.status, count(*), sum(d.event_count), max(d.latest)
+    FROM freight.shipments s JOIN (SELECT shipment_id, count(*) event_count, max(event_at) latest
+      FROM freight.tracking_events GROUP BY 1) d USING (shipment_id) GROUP BY 1""",
     f"""SELECT count(*), sum(s.freight_charge) FROM freight.shipments s
     WHERE EXISTS (SELECT 1 {MATCH.format("tracking_events")} AND b.event_type = 'delayed')""",
     f"""SELECT s.shipment_id FROM freight.shipments s

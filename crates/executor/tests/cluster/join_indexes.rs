@@ -90,6 +90,11 @@ async fn indexed_joins_of_every_kind_are_fused() {
                  on b.id = p.id and b.v < p.v + 500 where {filter} group by 1, 2"
             ),
             format!(
+                "select p.kind, b.k, count(*), sum(b.n * p.v), sum(b.mean), max(b.id), min(b.total) from parents p \
+                 left join (select id, count(*) n, avg(weight) mean, max(kind) k, sum(v) filter (where v > 300) total \
+                 from {table} where v < 900 group by id having min(v) > 9) b on b.id = p.id where {filter} group by 1, 2"
+            ),
+            format!(
                 "select p.kind, sum(p.id) from parents p where {filter} and exists ({matches}) group by 1"
             ),
             format!(
@@ -136,4 +141,42 @@ async fn key_that_is_hot_on_both_sides_falls_back() {
         check_query(&mut cluster, &tables, &format!("select sum(a.v * b.v) {join}")).await;
     assert!(index_count == 1 && general_count > 0);
     assert_eq!(check_query(&mut cluster, &tables, &format!("select a.v, b.v {join}")).await.0, 1);
+}
+
+#[tokio::test]
+async fn index_is_chosen_only_for_large_tables_with_clustered_keys() {
+    const MILLION: i64 = 1_000_000;
+    let mut tables = Tables::new();
+    let list_days = || (0..20).map(|day| (day * MILLION, (day + 3) * MILLION));
+    tables.add_table_metadata("parents", MILLION as u64, list_days());
+    tables.add_table_metadata("twins", MILLION as u64, list_days().chain([(0, 23 * MILLION)]));
+    tables.add_table_metadata(
+        "shuffled",
+        MILLION as u64,
+        (0..20).map(|it| (it, 23 * MILLION - it)),
+    );
+    tables.add_table_metadata("repeated", MILLION as u64, (0..20).map(|it| (it * 9, it * 9 + 20)));
+    tables.add_table_metadata(
+        "other_repeated",
+        MILLION as u64,
+        (0..20).map(|it| (it * 9, it * 9 + 20)),
+    );
+    tables.add_table_metadata("dimension", 300_000, [(0, 300_000)].into_iter());
+    // With a selective filter, a sample decides.
+    for (left, right, condition, expected) in [
+        ("parents", "twins", "a.v > 0", (true, false)),
+        ("parents", "twins", "a.v = 7 and b.v = 7", (true, true)),
+        ("parents", "shuffled", "true", (false, false)),
+        ("parents", "parents", "true", (false, false)),
+        ("parents", "dimension", "true", (false, false)),
+        ("repeated", "other_repeated", "true", (false, false)),
+    ] {
+        let sql = format!(
+            "select sum(a.v + b.v) from {left} a join {right} b using (id) where {condition}"
+        );
+        let options = SplitOptions { node_count: 6, ..SplitOptions::default() };
+        let stages = plan_stages(tables.plan_query(&sql).await.plan, &options).unwrap().to_string();
+        let actual = (stages.contains("by join index"), stages.contains("if stage"));
+        assert_eq!(actual, expected, "{sql}\n{stages}");
+    }
 }

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringViewArray};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::Statistics;
 use datafusion::common::stats::Precision;
 use datafusion::logical_expr::{Expr, TableType};
-use parquet::arrow::ArrowWriter;
+use parquet::arrow::{ArrowWriter, PARQUET_FIELD_ID_META_KEY};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use shoal_core::{Error, ErrorKind, Result};
@@ -121,6 +121,27 @@ impl Tables {
         let values: &Int64Array = rows.column(0).as_any().downcast_ref().unwrap();
         let table = Arc::get_mut(self.tables.get_mut(name).unwrap()).unwrap();
         table.bounds = arrow::compute::min(values).zip(arrow::compute::max(values));
+    }
+
+    /// Adds a table that can only be planned. Its column `id` has each of `bounds` in one file.
+    pub(crate) fn add_table_metadata(
+        &mut self,
+        name: &str,
+        file_row_count: u64,
+        bounds: impl Iterator<Item = (i64, i64)>,
+    ) {
+        let field_id = HashMap::from([(PARQUET_FIELD_ID_META_KEY.to_owned(), "1".to_owned())]);
+        let id = Field::new("id", DataType::Int64, true).with_metadata(field_id);
+        let schema = Arc::new(Schema::new(vec![id, Field::new("v", DataType::Int64, true)]));
+        let create_split = |(index, (min, max))| Split {
+            column_bounds: [(1, min, max)].into(),
+            ..Split::new(format!("{name}-{index}"), 1 << 20, file_row_count)
+        };
+        let splits = bounds.enumerate().map(create_split).collect();
+        self.tables.insert(
+            name.into(),
+            Arc::new(Table { name: name.into(), schema, splits, bounds: None }),
+        );
     }
 
     pub(crate) async fn plan_query(&self, sql: &str) -> PlannedQuery {

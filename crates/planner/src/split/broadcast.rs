@@ -50,9 +50,9 @@ const FORCED_ROW_LIMIT: f64 = 4.0;
 
 /// The input of a join that every node receives.
 pub(super) struct Broadcast {
-    side: JoinSide,
+    pub(super) side: JoinSide,
     /// The leaf that reads it, if it has a stage already.
-    rows: Option<PlanRef>,
+    pub(super) rows: Option<PlanRef>,
 }
 
 impl Splitter<'_> {
@@ -163,7 +163,7 @@ impl Splitter<'_> {
     }
 
     /// Returns the sides that may be broadcast, the smaller first.
-    fn list_build_sides(&self, join: &Join) -> impl Iterator<Item = JoinSide> + use<> {
+    pub(super) fn list_build_sides(&self, join: &Join) -> impl Iterator<Item = JoinSide> + use<> {
         let sides = SIDES.into_iter().filter(|&side| join.can_broadcast(side));
         sides.sorted_by_key(|&side| self.estimator.estimate_bytes(join.get_input(side)))
     }
@@ -178,7 +178,7 @@ impl Splitter<'_> {
         size_bytes.saturating_mul(factor).min(self.options.broadcast_limit_bytes)
     }
 
-    fn compute_row_limit(&self, join: &Join, side: JoinSide, factor: u64) -> f64 {
+    pub(super) fn compute_row_limit(&self, join: &Join, side: JoinSide, factor: u64) -> f64 {
         if self.options.join_choice == JoinChoice::Forced {
             return FORCED_ROW_LIMIT;
         }
@@ -225,6 +225,15 @@ impl Splitter<'_> {
         if !self.assumptions.can_measure() || is_exact || awaits_filter || !has_large_probe {
             return Ok(false);
         }
+        let mut row_limit = self.compute_row_limit(join, side, 1);
+        if can_replicate {
+            row_limit = row_limit.min(MIN_REPLICATED_SHARE * self.estimator.bound_rows(input));
+        }
+        self.is_sample_within(input, row_limit)
+    }
+
+    /// Returns whether this plan is for the case that a sample suggests at most `row_limit` rows.
+    pub(super) fn is_sample_within(&mut self, input: &PlanRef, row_limit: f64) -> Result<bool> {
         let Subplan { plan, distribution } = self.split_input(input)?;
         // A few splits have more than their share of a partial aggregate's groups.
         if matches!(distribution, Distribution::Scan(_))
@@ -233,10 +242,6 @@ impl Splitter<'_> {
             return Ok(false);
         }
         let (tasks, scale, _) = self.sample_tasks(&distribution, Density::Sparse);
-        let mut row_limit = self.compute_row_limit(join, side, 1);
-        if can_replicate {
-            row_limit = row_limit.min(MIN_REPLICATED_SHARE * self.estimator.bound_rows(input));
-        }
         let sample_limit = (row_limit / scale) as usize;
         let fragment = Fragment::new(Arc::new(LocalLimitExec::new(
             select_columns(plan, 0..0)?,

@@ -9,23 +9,25 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, Tr
 use datafusion::common::{JoinSide, JoinType, Result};
 use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::joins::HashJoinExec;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use shoal_scan::{RowExpression, TableScanExec, get_field_id};
 
+use super::broadcast::Broadcast;
 use super::columns::list_output_expressions;
 use super::distribution::{Distribution, get_column_index};
 use super::join::{Join, SIDES};
 use super::{Splitter, Subplan};
-use crate::analysis::{has_limit, is_reducing, list_operators};
+use crate::analysis::{has_limit, is_order_independent};
 use crate::nesting::run_with_stack;
 use crate::operators::Exchange;
-use crate::{JoinIndexes, PlanRef};
+use crate::{JoinChoice, JoinIndexes, PlanRef};
 
 /// A smaller table is a dimension: its hash table is cached, and serves every probe file.
-const MIN_BUILD_ROW_COUNT: f64 = 500_000.0;
+const MIN_TABLE_ROW_COUNT: f64 = 500_000.0;
 /// The most rows of one side for each row of the other.
 const MAX_SIZE_RATIO: f64 = 16.0;
 /// Every node receives the build splits in the fragment.
@@ -42,13 +44,16 @@ const MAX_LOOKUPS_PER_ROW: f64 = 24.0;
 const SAMPLED_SPLIT_COUNT: usize = 32;
 /// An index covers all rows, so if a filter keeps a smaller share, one query does not pay for it.
 const MIN_UNSELECTIVE_SHARE: f64 = 0.2;
-/// A selective join gets an index after it has been planned this often without one.
-const MIN_RECURRENCE_COUNT: u32 = 8;
+/// Once a join has been considered this often, its index is expected to be reused. Each alternative
+/// plan of a query counts.
+const MIN_RECURRENCE_COUNT: u32 = 16;
+/// Then a selective side is broadcast only up to this size.
+const MAX_RECURRING_BROADCAST_ROW_COUNT: f64 = 32_000.0;
 const MAX_HISTORY_LENGTH: usize = 4096;
 /// Row counts or shares that differ by less than this factor count as equal.
 const MIN_SIGNIFICANT_RATIO: f64 = 2.0;
 
-/// How often this process has planned each selective join without an index, by its tables and keys.
+/// How often this process has considered each join whose index one query does not pay for, by its tables and keys.
 static RECURRENCES: LazyLock<Mutex<FxHashMap<String, u32>>> = LazyLock::new(Mutex::default);
 
 /// The results of [`Splitter::find_indexed_side`]. Holding a join keeps its address from being reused.
@@ -65,10 +70,9 @@ struct IndexChoice {
 #[derive(PartialEq)]
 enum Verdict {
     Preferred,
-    /// The build side may keep so few rows that a broadcast costs less.
-    UnlessBroadcast,
-    /// It is not worth an index until the join of this name has recurred.
-    Premature(String),
+    /// A side may keep so few rows that a broadcast costs less. The name identifies the index, unless
+    /// that is too large to be created for the sake of later queries.
+    UnlessBroadcast(Option<String>),
 }
 
 /// A join key that is a column of a scan.
@@ -77,6 +81,8 @@ struct ScanKey<'a> {
     /// The scan with the filters and projections directly above it.
     filtered: &'a PlanRef,
     column_index: usize,
+    /// Whether an aggregate above `filtered` groups the rows by the key.
+    is_grouped: bool,
 }
 
 impl Splitter<'_> {
@@ -86,7 +92,7 @@ impl Splitter<'_> {
         if let Some(&(_, side)) = self.indexed_sides.borrow().get(&address) {
             return side;
         }
-        let choice = self.choose_index(join, false).filter(|it| it.verdict == Verdict::Preferred);
+        let choice = self.choose_index(join).filter(|it| it.verdict == Verdict::Preferred);
         let side = choice.map(|choice| choice.build_side);
         self.indexed_sides.borrow_mut().insert(address, (Arc::clone(join.plan), side));
         side
@@ -105,22 +111,24 @@ impl Splitter<'_> {
         join: &Join,
         is_large: bool,
     ) -> Result<Option<Subplan>> {
-        let Some(IndexChoice { build_side, key_index, verdict }) = self.choose_index(join, true)
-        else {
+        let Some(IndexChoice { build_side, key_index, verdict }) = self.choose_index(join) else {
             return Ok(None);
         };
-        match verdict {
-            Verdict::Preferred => {}
-            Verdict::UnlessBroadcast if is_large => {}
-            Verdict::Premature(name) if !is_large => {
-                let mut recurrences = RECURRENCES.lock();
-                if recurrences.len() >= MAX_HISTORY_LENGTH {
-                    recurrences.clear();
-                }
-                *recurrences.entry(name).or_default() += 1;
-                return Ok(None);
+        if let (Verdict::UnlessBroadcast(name), false) = (verdict, is_large) {
+            let side = self.list_build_sides(join).next().unwrap_or(build_side);
+            let mut row_limit = self.compute_row_limit(join, side, 1);
+            if name.is_some_and(record_recurrence) {
+                row_limit = row_limit.min(MAX_RECURRING_BROADCAST_ROW_COUNT);
             }
-            _ => return Ok(None),
+            // A side that is expected to be small needs no sample.
+            if self.find_small_side(join).is_some()
+                || self.options.join_choice == JoinChoice::Estimated
+                || !self.assumptions.can_measure()
+            {
+                return Ok(None);
+            } else if self.is_sample_within(join.get_input(side), row_limit)? {
+                return self.split_broadcast_join(join, Broadcast { side, rows: None }).map(Some);
+            }
         }
         let probe_side = build_side.negate();
         let probe = self.split_input(join.get_input(probe_side))?;
@@ -149,8 +157,7 @@ impl Splitter<'_> {
         }))
     }
 
-    /// If it `may_measure`, an aggregate that the probe side joins may turn out small enough for a broadcast.
-    fn choose_index(&self, join: &Join, may_measure: bool) -> Option<IndexChoice> {
+    fn choose_index(&self, join: &Join) -> Option<IndexChoice> {
         let is_supported = self.options.join_indexes != JoinIndexes::Off
             && is_lookup(join)
             && join.can_shuffle()
@@ -159,17 +166,11 @@ impl Splitter<'_> {
         let candidates = sides.filter_map(|side| {
             let keys = std::iter::zip(join.get_keys(side), join.get_keys(side.negate()));
             keys.enumerate().find_map(|(key_index, (build_key, probe_key))| {
-                let build = trace_key(join.get_input(side), &build_key, &|_| None)?;
+                let build = trace_build_key(join.get_input(side), &build_key)?;
                 if build.scan.get_splits().is_empty() || !self.is_large_build(&build) {
                     return None;
                 }
-                let find_build = |it: &Join| {
-                    let is_grouped =
-                        |&side: &JoinSide| list_operators(it.get_input(side)).any(is_reducing);
-                    let grouped_side =
-                        || SIDES.into_iter().find(is_grouped).filter(|_| may_measure);
-                    self.find_lookup_side(it).or_else(grouped_side)
-                };
+                let find_build = |it: &Join| self.find_lookup_side(it);
                 let probe = trace_key(join.get_input(side.negate()), &probe_key, &find_build)?;
                 let verdict = self.judge_index(join, &probe, &build)?;
                 Some((IndexChoice { build_side: side, key_index, verdict }, probe))
@@ -192,7 +193,7 @@ impl Splitter<'_> {
 
     fn is_large_build(&self, build: &ScanKey) -> bool {
         self.options.join_indexes == JoinIndexes::Forced
-            || build.count_rows() >= MIN_BUILD_ROW_COUNT
+            || build.count_rows() >= MIN_TABLE_ROW_COUNT
                 && build.scan.get_splits().len() <= MAX_BUILD_SPLIT_COUNT
     }
 
@@ -204,9 +205,11 @@ impl Splitter<'_> {
         // A table's join with itself is on a key that repeats. An inner join should probe its larger side.
         let smaller = if build_count < probe_count { build } else { probe };
         let is_affordable = probe_count.max(build_count) <= MAX_SIZE_RATIO * smaller.count_rows()
+            && probe_count >= MIN_TABLE_ROW_COUNT
             && MIN_SIGNIFICANT_RATIO * smaller.measure_range() >= smaller.count_rows()
             && probe.format_name() != build.format_name()
             && (join.join_type != JoinType::Inner
+                || build.is_grouped
                 || build_count <= MIN_SIGNIFICANT_RATIO * probe_count)
             && (build.scan.get_splits().len() <= MAX_UNCLUSTERED_SPLIT_COUNT
                 || build.is_clustered()
@@ -218,25 +221,38 @@ impl Splitter<'_> {
             return None;
         }
         let [probe_share, build_share] = [probe, build].map(|it| self.estimate_share(it));
+        let is_build_larger = build_count > MIN_SIGNIFICANT_RATIO * probe_count;
+        let name = format!("{} = {}", probe.format_name(), build.format_name());
         if probe_share < MIN_UNSELECTIVE_SHARE {
             // The index would be far larger than the probe table, of which little is read.
-            if build_count > MIN_SIGNIFICANT_RATIO * probe_count {
-                return None;
-            }
-            let name = format!("{} = {}", probe.format_name(), build.format_name());
-            if RECURRENCES.lock().get(&name).is_none_or(|&count| count < MIN_RECURRENCE_COUNT) {
-                return Some(Verdict::Premature(name));
-            }
+            return (!is_build_larger && !build.is_grouped)
+                .then_some(Verdict::UnlessBroadcast(Some(name)));
         }
-        let is_selective =
-            build_share < MIN_UNSELECTIVE_SHARE.min(probe_share / MIN_SIGNIFICANT_RATIO);
-        Some(if is_selective { Verdict::UnlessBroadcast } else { Verdict::Preferred })
+        // Its index costs twice a shuffle of the groups, so a join that runs once gets none.
+        if build.is_grouped && is_build_larger && !record_recurrence(name) {
+            return None;
+        }
+        // To measure a grouped side would be to compute it.
+        let is_selective = !build.is_grouped
+            && build_share < MIN_UNSELECTIVE_SHARE.min(probe_share / MIN_SIGNIFICANT_RATIO);
+        Some(if is_selective { Verdict::UnlessBroadcast(None) } else { Verdict::Preferred })
     }
 
     /// Returns the share of the rows of a scan that pass its filters.
     fn estimate_share(&self, key: &ScanKey) -> f64 {
         self.estimator.estimate_rows(key.filtered) / key.count_rows().max(1.0)
     }
+}
+
+/// Counts a plan of the join `name`, and returns whether it has had many.
+fn record_recurrence(name: String) -> bool {
+    let mut recurrences = RECURRENCES.lock();
+    if recurrences.len() >= MAX_HISTORY_LENGTH {
+        recurrences.clear();
+    }
+    let count = recurrences.entry(name).or_default();
+    *count = count.saturating_add(1);
+    *count > MIN_RECURRENCE_COUNT
 }
 
 /// Returns whether a fused pipeline can run `join`, given that one side drives it.
@@ -252,6 +268,29 @@ fn is_fusible(operator: &PlanRef) -> bool {
     outcome.is_ok() && !has_limit(operator)
 }
 
+/// Like [`trace_key`], through no join, but through one aggregate that groups by `key` alone.
+fn trace_build_key<'a>(plan: &'a PlanRef, key: &PhysicalExprRef) -> Option<ScanKey<'a>> {
+    let (mut operator, mut column) = (plan, get_column_index(key));
+    while let Some(outputs) = list_output_expressions(operator).filter(|_| is_fusible(operator)) {
+        (operator, column) = (operator.children()[0], get_column_index(&outputs[column?]));
+    }
+    let Some(aggregate) = operator.downcast_ref::<AggregateExec>() else {
+        return trace_key(plan, key, &|_| None);
+    };
+    let [(group_key, _)] = aggregate.group_expr().expr() else { return None };
+    let has_small_states = aggregate.aggr_expr().iter().all(|function| {
+        is_order_independent(function) && !function.is_distinct() && function.order_bys().is_empty()
+    });
+    let is_supported = column == Some(0)
+        && has_small_states
+        && *aggregate.mode() == AggregateMode::Single
+        && !aggregate.group_expr().has_grouping_set()
+        && aggregate.limit_options().is_none()
+        && is_fusible(operator);
+    let key = trace_key(aggregate.input(), group_key, &|_| None).filter(|_| is_supported)?;
+    Some(ScanKey { is_grouped: true, ..key })
+}
+
 /// Follows `key` to an integer column of a scan, through filters, projections, and the probe side
 /// of the joins whose build side `find_build` returns.
 fn trace_key<'a>(
@@ -263,7 +302,12 @@ fn trace_key<'a>(
     if let Some(scan) = plan.downcast_ref::<TableScanExec>() {
         let data_type = scan.schema().field(column_index).data_type().clone();
         let is_integer = matches!(data_type, DataType::Int16 | DataType::Int32 | DataType::Int64);
-        return is_integer.then_some(ScanKey { scan, filtered: plan, column_index });
+        return is_integer.then_some(ScanKey {
+            scan,
+            filtered: plan,
+            column_index,
+            is_grouped: false,
+        });
     }
     let trace_input = |input, key| run_with_stack(|| trace_key(input, key, find_build));
     let Some(join) = Join::from_plan(plan) else {

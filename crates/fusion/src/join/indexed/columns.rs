@@ -37,7 +37,7 @@ impl JoinedSplit {
         (cache_key, index): (u128, Arc<JoinIndex>),
         reservation: &MemoryReservation,
     ) -> Result<Self> {
-        let mut columns = vec![None; join.pipeline.fields.len()];
+        let mut columns = vec![None; join.scan.get_spec().schema.fields().len()];
         let compute_key =
             |column| compute_cache_key(("column", cache_key, join.scan.hash_column(column)));
         for &column in &join.column_indices {

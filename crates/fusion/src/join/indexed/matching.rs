@@ -12,9 +12,10 @@ use itertools::Itertools;
 use shoal_scan::{RowOrigin, ScanContext, Segment, TableScanExec};
 use shoal_vector::{CodedVector, Codes, Selection, Vector};
 
+use super::key_filter::KeyFilter;
 use super::{IndexedJoin, read_stored_segments};
-use crate::join::Matches;
 use crate::join::index::{IndexOptions, RowIndex};
+use crate::join::{Matches, narrow_codes};
 use crate::{check_preemption, create_fallback_error};
 
 /// Build splits are matched together until they have this many rows.
@@ -79,6 +80,11 @@ struct KeyChunk {
     memory_bytes: usize,
 }
 
+struct ChunkIndex {
+    rows: RowIndex,
+    filter: Option<KeyFilter>,
+}
+
 impl KeyChunk {
     fn add_segment(&mut self, origin: RowOrigin, segment: Segment) -> Result<()> {
         let (key, first_row) = (segment.get_column(0)?, self.row_count as u32);
@@ -94,16 +100,18 @@ impl KeyChunk {
         Ok(())
     }
 
-    fn build_index(&self, reservation: &MemoryReservation) -> Result<RowIndex> {
+    fn build_index(&self, reservation: &MemoryReservation) -> Result<ChunkIndex> {
         let options = IndexOptions { matches_nulls: false, needs_rows: true };
         let lengths = self.keys.iter().map(Vector::get_row_count).collect_vec();
-        RowIndex::build(options, std::slice::from_ref(&self.keys), &lengths, reservation)
+        let rows =
+            RowIndex::build(options, std::slice::from_ref(&self.keys), &lengths, reservation)?;
+        Ok(ChunkIndex { rows, filter: KeyFilter::new(&self.keys) })
     }
 
     /// Returns each row of this chunk with each row of `index` that has its key.
     fn find_pairs(
         &self,
-        index: &RowIndex,
+        ChunkIndex { rows: index, filter }: &ChunkIndex,
         max_count: usize,
         reservation: &MemoryReservation,
     ) -> Result<Vec<[u32; 2]>> {
@@ -112,13 +120,24 @@ impl KeyChunk {
             itertools::izip!(&self.keys, &self.selections, &self.first_rows)
         {
             check_preemption()?;
-            let last_rows = index.find_rows(std::slice::from_ref(key), key.get_row_count())?;
-            let mut matches = Matches::new(&last_rows, selection.clone());
+            let mut selection = selection.clone();
+            filter.iter().for_each(|filter| filter.apply(key, &mut selection));
+            let is_sparse = 2 * selection.get_selected_count() < key.get_row_count();
+            let candidates = is_sparse.then(|| selection.list_indices());
+            let key =
+                candidates.as_ref().map_or_else(|| Ok(key.clone()), |it| key.take_rows(it))?;
+            let row_count = key.get_row_count();
+            let mut matches =
+                Matches::new(&index.find_rows(&[key], row_count)?, Selection::new(row_count));
             while let Some([rows, indexed_rows]) = matches.take_pairs(index, PAIR_BATCH_SIZE, &[]) {
                 if pairs.len() > max_count {
                     return Err(create_fallback_error("a join key is repeated on both sides"));
                 }
                 reservation.try_grow(PAIR_BYTES * rows.len())?;
+                let rows = match &candidates {
+                    Some(candidates) => narrow_codes(&candidates.take_rows(&rows.into())),
+                    None => rows,
+                };
                 let rows = std::iter::zip(rows, indexed_rows);
                 pairs.extend(rows.map(|(row, indexed_row)| [first_row + row, indexed_row - 1]));
             }
@@ -178,7 +197,7 @@ pub(super) async fn create_indexes(
 
 struct Matcher {
     probe: KeyChunk,
-    probe_index: Option<RowIndex>,
+    probe_index: Option<ChunkIndex>,
     reservation: MemoryReservation,
     indexes: BTreeMap<[usize; 2], JoinIndex>,
 }

@@ -8,8 +8,11 @@
 //! 2. `columns` gathers the build side's columns in the order of the probe rows, and lists the
 //!    matches that are deleted. The join is then a scan of one wider table.
 //! 3. `reader` finds all of those in the node's cache, and filters the build rows of each segment.
+//! 4. `groups` aggregates them, if the build side is grouped by the key.
 
 mod columns;
+mod groups;
+mod key_filter;
 mod matching;
 mod reader;
 
@@ -25,13 +28,16 @@ use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::aggregates::AggregateExec;
 use futures::{Stream, TryStreamExt};
+use itertools::Itertools;
 use shoal_scan::{
     RowExpression, RowOrigin, ScanContext, Segment, SegmentExpression, SegmentFilter, TableScanExec,
 };
 use shoal_vector::Vector;
 use xxhash_rust::xxh3::Xxh3Default;
 
+use self::groups::Grouping;
 pub(crate) use self::reader::{IndexReader, JoinedRows};
 use crate::create_fallback_error;
 use crate::pipeline::{JoinParts, Pipeline, PipelineJoin};
@@ -40,9 +46,12 @@ use crate::program::{Operand, Usage};
 /// The compiled build side of an indexed join.
 pub(crate) struct IndexedJoin {
     scan: TableScanExec,
+    /// The operators above `grouping`, or else above `scan`.
     pipeline: Pipeline,
+    grouping: Option<Grouping>,
     /// The output of `pipeline`.
     schema: SchemaRef,
+    /// The conditions on the rows of `scan`.
     filter: SegmentFilter,
     is_outer: bool,
     /// The keys among the columns of the two scans.
@@ -60,28 +69,45 @@ pub fn is_indexed_build(build: &Arc<dyn ExecutionPlan>) -> bool {
 }
 
 fn find_only_scan(plan: &Arc<dyn ExecutionPlan>) -> Option<&TableScanExec> {
-    let path =
-        successors(Some(plan), |it| it.children().pop().filter(|_| it.children().len() == 1));
-    path.last()?.downcast_ref()
+    list_unary_operators(plan).last()?.downcast_ref()
+}
+
+/// Returns `plan` and its descendants, down to the first that does not have exactly one input.
+fn list_unary_operators(
+    plan: &Arc<dyn ExecutionPlan>,
+) -> impl Iterator<Item = &Arc<dyn ExecutionPlan>> {
+    successors(Some(plan), |it| it.children().into_iter().exactly_one().ok())
 }
 
 impl IndexedJoin {
     pub(crate) fn new(probe: &Pipeline, join: &PipelineJoin, parts: &JoinParts) -> Result<Self> {
-        let pipeline = Pipeline::flatten(parts.build)?;
+        let source = list_unary_operators(parts.build).find(|it| it.is::<AggregateExec>());
+        let aggregate = source.and_then(|it| it.downcast_ref::<AggregateExec>());
+        let pipeline = Pipeline::flatten_above(parts.build, source)?;
+        let rows = Pipeline::flatten(aggregate.map_or(parts.build, AggregateExec::input))?;
         let find_column = |key: &PhysicalExprRef, pipeline: &Pipeline| {
             (key.downcast_ref().map(Column::index))
                 .filter(|&index| index < pipeline.spec.schema.fields().len())
                 .ok_or_else(|| create_fallback_error("the key of a join index is not a column"))
         };
-        let columns = pipeline.conditions.iter().flat_map(collect_columns);
+        let build_key = aggregate.map_or(&parts.keys[0].0, |it| &it.group_expr().expr()[0].0);
+        let mut columns = rows.conditions.iter().flat_map(collect_columns).collect_vec();
+        let compile_argument = |expression: &PhysicalExprRef| {
+            let resolved = rows.resolve(expression)?;
+            columns.extend(collect_columns(&resolved));
+            SegmentExpression::new_cached(&resolved, &rows.spec)
+        };
         Ok(Self {
             scan: find_only_scan(parts.build).expect("the join is indexed").clone(),
+            grouping: aggregate
+                .map(|it| Grouping::new(it, &pipeline, compile_argument))
+                .transpose()?,
             schema: parts.build.schema(),
-            filter: SegmentFilter::new(&pipeline.conditions, &pipeline.spec)?,
+            filter: SegmentFilter::new(&rows.conditions, &rows.spec)?,
             is_outer: parts.join_type == JoinType::Right,
             probe_key_index: find_column(&join.probe_keys[0], probe)?,
-            build_key_index: find_column(&pipeline.resolve(&parts.keys[0].0)?, &pipeline)?,
-            column_indices: columns.map(|column| column.index()).collect(),
+            build_key_index: find_column(&rows.resolve(build_key)?, &rows)?,
+            column_indices: columns.iter().map(Column::index).collect(),
             split_keys: OnceLock::new(),
             pipeline,
         })
@@ -104,7 +130,9 @@ impl IndexedJoin {
         });
         let unmatched_value = unmatched_value.transpose()?;
         let (resolved, spec) = (self.pipeline.resolve(expression)?, &self.pipeline.spec);
-        self.column_indices.extend(collect_columns(&resolved).iter().map(Column::index));
+        if self.grouping.is_none() {
+            self.column_indices.extend(collect_columns(&resolved).iter().map(Column::index));
+        }
         let expression = match usage {
             Usage::Value => SegmentExpression::new_cached(&resolved, spec)?,
             Usage::GroupKey => SegmentExpression::new_group_key(&resolved, spec)?,

@@ -139,6 +139,10 @@ impl JoinReader<'_> {
             self.join.filter.apply(self.context, &mut rows.segment)?;
         }
         joined_rows.retain(|rows| !rows.segment.selection.is_empty());
+        if let Some(grouping) = self.join.grouping.as_ref().filter(|_| !joined_rows.is_empty()) {
+            let keys = (probe, self.join.probe_key_index);
+            joined_rows = vec![grouping.aggregate_rows(self.context, keys, &joined_rows)?];
+        }
         Ok(joined_rows)
     }
 
