@@ -29,3 +29,12 @@ commit therefore waits for the accept record and continues only if that names it
 
 **Files.** A file is built in memory and sent in one request, which can be repeated. `object_store` cannot repeat one part of a multipart
 upload without its own retries, which the storage layer turns off. Under 5% errors, a large upload would then rarely finish.
+
+**Rows that change.** `DELETE`, `UPDATE` and `MERGE` are one query on the table's rows with their files and positions. Each clause's values
+are separate columns. One `CASE` for each table column was rejected: a float in one branch would convert the untouched `bigint` of another.
+The conflict check is stricter than Java's, which prunes concurrent files by the statement's filter. That is not built.
+
+**Other engines, one run each.** Trino 434 read every type under every transform, with deletes and updates, and Shoal read its later inserts and
+deletes. Trino could not itself insert into a table partitioned by `binary`. It first failed on a UUID partition, whose Avro type lacked
+its `logicalType`. `dbt build` with dbt-trino passed three times on an SQLite catalog: new, incremental and with `--full-refresh`. It had a seed, a
+view, a table, and incremental models by `append`, `merge` and `delete+insert`.

@@ -326,6 +326,11 @@ fn define_partition_type(field: &PartitionField) -> Value {
         }
         DataType::Utf8View => "string".into(),
         DataType::BinaryView => "bytes".into(),
+        DataType::FixedSizeBinary(_) if field.is_uuid => {
+            let mut fixed = define_fixed(16);
+            fixed["logicalType"] = "uuid".into();
+            fixed
+        }
         &DataType::FixedSizeBinary(size) => define_fixed(size as usize),
         &DataType::Decimal128(precision, scale) => {
             let mut fixed = define_fixed(count_decimal_bytes(precision));

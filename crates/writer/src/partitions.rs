@@ -19,11 +19,13 @@ use shoal_functions::calendar::{MICROS_PER_DAY, MICROS_PER_HOUR};
 use shoal_scan::{Constant, get_field_id};
 use shoal_sql::convert_error;
 
+use crate::schemas::UUID_EXTENSION;
 use crate::{create_unsupported_error, list_items};
 
 pub(crate) struct PartitionField {
     pub id: i64,
     pub result_type: DataType,
+    pub is_uuid: bool,
     column_index: usize,
     transform: Transform,
 }
@@ -55,6 +57,7 @@ impl Partitioner {
             Ok(PartitionField {
                 id: field["field-id"].as_i64().unwrap_or_default(),
                 result_type,
+                is_uuid: column.extension_type_name() == Some(UUID_EXTENSION),
                 column_index,
                 transform,
             })

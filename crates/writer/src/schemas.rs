@@ -15,6 +15,8 @@ use shoal_sql::convert_error;
 
 use crate::{create_unsupported_error, list_items};
 
+pub(crate) const UUID_EXTENSION: &str = "arrow.uuid";
+
 /// Numbers the fields of new columns.
 pub(crate) struct SchemaBuilder {
     pub last_id: i64,
@@ -135,7 +137,10 @@ fn parse_field(name: &str, id: &Value, json: &Value, is_required: &Value) -> Res
             .and_then(parse_primitive_type)
             .ok_or_else(|| create_unsupported_error(format!("the type {json}")))?,
     };
-    let metadata = HashMap::from([(PARQUET_FIELD_ID_META_KEY.to_owned(), id.to_string())]);
+    let mut metadata = HashMap::from([(PARQUET_FIELD_ID_META_KEY.to_owned(), id.to_string())]);
+    if json == "uuid" {
+        metadata.insert("ARROW:extension:name".into(), UUID_EXTENSION.into());
+    }
     Ok(Field::new(name, data_type, *is_required != true).with_metadata(metadata))
 }
 
