@@ -45,6 +45,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The query log: each row once](query-log.md)
 - [Finishing long queries while nodes keep dying](recovery.md)
 - [Making a refresh cost only its new data](refreshes.md)
+- [Evaluating recurring queries from their changed rows](incremental-queries.md)
 - [Encoding large results](result-encoding.md)
 - [One retry budget for each service](retry-budget.md)
 - [Measuring 400 nodes and 1.5 million files](runs-across-machines.md)

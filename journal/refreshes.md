@@ -91,6 +91,7 @@ sorted, and its refreshes read no fewer rows than before. A test shows the hits 
 
 ## Not built
 
+Most of this was [built later](incremental-queries.md), in another way.
 Panels with large intermediate results or changing joins cost 0.8 to 1.4 of their never-repeating form, which runs
 second and so finds the new files cached.
 

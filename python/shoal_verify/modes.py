@@ -41,6 +41,7 @@ MODES = {
     "rewritten-joins": Mode(switches=("force-join-rewrites", "shuffle-joins")),
     "measured-joins": Mode(switches=("measure-joins", "force-join-rewrites")),
     "indexed-joins": Mode(node_count=2, switches=("force-join-indexes",), run_count=2),
+    "incremental": Mode(node_count=2, switches=("force-incremental",), run_count=2),
     "killed-driver": Mode(kills_driver=True),
     "fluctuating-memory": Mode(node_count=1, switches=("fluctuate-memory",), run_count=3),
 }

@@ -44,6 +44,8 @@ pub enum TestSwitch {
     NoPlanTemplates,
     /// Every query runs, even if an identical one is running or has just finished.
     NoQuerySharing,
+    /// Every query without volatile functions is evaluated incrementally on one node, from its first run.
+    ForceIncremental,
     /// DataFusion's operators run where a fused scan, filter and aggregate could.
     NoFusion,
     /// Every Parquet column is decoded to an Arrow array first.
@@ -75,6 +77,7 @@ const NAMES: &[(&str, TestSwitch)] = &[
     ("no-caches", TestSwitch::NoCaches),
     ("no-plan-templates", TestSwitch::NoPlanTemplates),
     ("no-query-sharing", TestSwitch::NoQuerySharing),
+    ("force-incremental", TestSwitch::ForceIncremental),
     ("no-fusion", TestSwitch::NoFusion),
     ("no-direct-decoding", TestSwitch::NoDirectDecoding),
     ("duplicate-tasks", TestSwitch::DuplicateTasks),

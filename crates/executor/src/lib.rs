@@ -9,6 +9,7 @@
 
 mod attempt;
 mod batches;
+mod incremental;
 mod memory;
 mod operators;
 mod pool;

@@ -24,6 +24,7 @@ use crate::PlanRef;
 use crate::operators::key_filter::KeyFilter;
 use crate::operators::{Concat, Exchange, OperatorExec};
 use crate::skew::SkewOperator;
+use crate::split::{list_columns, list_window_functions};
 
 /// Returns the operators of `plan` in pre-order.
 pub(crate) fn list_operators(plan: &PlanRef) -> impl Iterator<Item = &PlanRef> {
@@ -90,6 +91,15 @@ fn is_deterministic_operator(operator: &PlanRef) -> bool {
         // Whether a filter is built depends on batching and on free memory.
         || matches!(OperatorExec::find_operator(operator), Some(KeyFilter::Apply { .. }))
         || OperatorExec::find_operator(operator).is_some_and(SkewOperator::is_deterministic)
+        || list_window_functions(operator).is_some() && is_total_sort(operator.children()[0])
+}
+
+/// Returns whether `operator` sorts by all its columns, so that only equal rows tie.
+fn is_total_sort(operator: &PlanRef) -> bool {
+    operator.downcast_ref::<SortExec>().is_some_and(|sort| {
+        let mut columns = list_columns(&operator.schema()).into_iter();
+        columns.all(|column| sort.expr().iter().any(|key| key.expr.eq(&column)))
+    })
 }
 
 pub(crate) fn is_order_independent(function: &AggregateFunctionExpr) -> bool {

@@ -38,18 +38,33 @@ fn compute_cache_key(plan: &PlanRef, stages: &[PlannedStage]) -> Result<Option<u
         return Ok(None);
     }
     let mut hasher = Xxh3Default::new();
-    let mut plan = run_with_stack(|| remove_split_details(plan.clone()))?;
+    let plan = hash_top_rows(&mut hasher, run_with_stack(|| remove_split_details(plan.clone()))?)?;
+    Ok(hash_plan(&mut hasher, &plan, stages)?.then(|| hasher.digest128()))
+}
+
+/// Returns a hash of `plan`, unless it calls a volatile function. It does not cover other stages.
+pub fn hash_fragment(plan: &PlanRef) -> Result<Option<u128>> {
+    if list_operators(plan).any(has_volatile_expression) {
+        return Ok(None);
+    }
+    let mut hasher = Xxh3Default::new();
+    encode_plan(&hash_top_rows(&mut hasher, plan.clone())?)?.hash(&mut hasher);
+    Ok(Some(hasher.digest128()))
+}
+
+/// If `plan` is a sort, hashes it and returns its input.
+fn hash_top_rows(hasher: &mut Xxh3Default, mut plan: PlanRef) -> Result<PlanRef> {
     // The encoding of a top-N sort has the ID of its dynamic filter, which no two queries share.
     if let Some(sort) = plan.downcast_ref::<SortExec>()
         && !has_volatile_expression(&plan)
     {
-        sort.fetch().hash(&mut hasher);
+        sort.fetch().hash(hasher);
         for key in sort.expr() {
-            (encode_expression(&key.expr)?, key.options).hash(&mut hasher);
+            (encode_expression(&key.expr)?, key.options).hash(hasher);
         }
         plan = sort.input().clone();
     }
-    Ok(hash_plan(&mut hasher, &plan, stages)?.then(|| hasher.digest128()))
+    Ok(plan)
 }
 
 /// Hashes `plan` and all that its inputs are computed from. Returns whether that determines its rows.

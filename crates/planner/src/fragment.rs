@@ -99,11 +99,21 @@ impl Fragment {
         context: &TaskContext,
         load_template: impl FnOnce(&[u8]) -> Result<PlanRef>,
     ) -> Result<Self> {
+        let fragment = Self::decode_generic(encoded, context, load_template)?;
+        Ok(Self { plan: specialize_operators(fragment.plan)?, ..fragment })
+    }
+
+    /// Like [`Self::decode_with`], before [`specialize_operators`].
+    pub fn decode_generic(
+        encoded: &[u8],
+        context: &TaskContext,
+        load_template: impl FnOnce(&[u8]) -> Result<PlanRef>,
+    ) -> Result<Self> {
         let (head, bucket_count, bucket_rule, row_limit, cache_key, result_schema) =
             decode_value(encoded)?;
         let EncodedPlan { template, values, keys } = head;
         let plan = values.fill_slots(&load_template(template)?, context)?;
-        let plan = specialize_operators(hide_untrusted_claims(plan)?)?;
+        let plan = hide_untrusted_claims(plan)?;
         let keys = (keys.iter())
             .map(|key| decode_expression(key, &plan.schema(), context))
             .collect::<Result<_>>()?;

@@ -36,7 +36,8 @@ pub(crate) fn mix(hash: u64, value: u64) -> u64 {
     (product >> 64) as u64 ^ product as u64
 }
 
-pub(crate) fn hash_rows(columns: &[ArrayRef], row_count: usize) -> Vec<u64> {
+/// Returns a hash of each of the `row_count` rows of `columns`.
+pub fn hash_rows(columns: &[ArrayRef], row_count: usize) -> Vec<u64> {
     let mut hashes = vec![0; row_count];
     for column in columns {
         for (hash, value) in hashes.iter_mut().zip(encode_column(column)) {

@@ -18,6 +18,7 @@ mod nesting;
 mod normalize;
 mod operators;
 mod ordering;
+mod recurrence;
 mod reuse;
 mod scan_size;
 mod shape;
@@ -35,11 +36,12 @@ use shoal_core::{QueryGraph, Result, TestSwitch};
 use shoal_sql::convert_error;
 
 pub use analysis::{is_deterministic, is_reducing};
+pub use cache_key::hash_fragment;
 pub use claims::add_claim_checks;
 pub use codec::decode_template;
-pub use digest::compute_digest;
+pub use digest::{compute_digest, hash_rows_exactly};
 pub use fragment::{BucketRule, Fragment, TaskDescriptor, TaskReuse, decode_schema};
-pub use hash::assign_buckets;
+pub use hash::{assign_buckets, hash_rows};
 pub use operators::write::{WriteOperator, WritePhase, WriteRunner};
 pub use operators::{
     BatchStream, Exchange, OperatorExec, RowSource, StreamOperator, cast_batch, compact_batch,
@@ -47,10 +49,14 @@ pub use operators::{
     measure_batch, measure_column, replace_full_sort, specialize_operators,
 };
 pub use ordering::{has_order, hide_untrusted_claims};
+pub use recurrence::{Recurrence, describe_recurrence, encode_constant_graph};
 pub use reuse::{CacheableScan, IndexedResults, ReusedResults};
 pub use scan_size::check_scan_size;
 pub use skew::{HotKeyCounters, Percentile, SelectPercentiles};
-pub use split::{OrderStatistic, PercentileReaders, ScanFilter, get_builtin, list_columns};
+pub use split::{
+    JoinedTable, OrderStatistic, PercentileReaders, ScanFilter, get_builtin, list_columns,
+    separate_joined_tables, trace_scan_column,
+};
 pub use stages::StagedPlan;
 
 /// A shared plan node.
@@ -84,6 +90,8 @@ pub struct SplitOptions {
     pub join_indexes: JoinIndexes,
     /// Whether workers may cache and reuse partial results.
     pub is_fragment_cache_enabled: bool,
+    /// See [`Self::for_incremental_run`].
+    pub is_incremental: bool,
 }
 
 /// Which shuffles divide their hot keys among buckets.
@@ -153,6 +161,7 @@ impl Default for SplitOptions {
         Self {
             join_indexes,
             is_fragment_cache_enabled: true,
+            is_incremental: false,
             forces_join_rewrites: TestSwitch::ForceJoinRewrites.is_enabled(),
             node_count: 1,
             thread_count: 1,
@@ -176,7 +185,9 @@ pub fn plan_stages(plan: PlanRef, options: &SplitOptions) -> Result<StagedPlan> 
     normalize::normalize_plan(plan)
         .and_then(|plan| split::split_into_stages(&plan, options))
         .and_then(|plan| {
-            if options.is_fragment_cache_enabled {
+            if options.is_incremental {
+                recurrence::break_window_ties(plan)
+            } else if options.is_fragment_cache_enabled {
                 cache_key::add_cache_keys(plan)
             } else {
                 Ok(plan)

@@ -237,6 +237,10 @@ impl ScanCache {
         self.entries.set_capacity(capacity_bytes);
     }
 
+    pub(crate) fn get_capacity(&self) -> u64 {
+        self.entries.capacity()
+    }
+
     pub(crate) fn get_used_bytes(&self) -> u64 {
         self.entries.weight()
     }

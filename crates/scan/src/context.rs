@@ -120,12 +120,15 @@ impl ScanContext {
         (split.file_size < SMALL_FILE_BYTES).then(|| self.small_files.get_or_create(key))
     }
 
-    pub(crate) fn get_storage(&self, split: &Split) -> Storage {
-        self.storage.for_table(split.table_name.clone())
+    pub(crate) fn get_storage(&self, split: &Split) -> Result<Storage> {
+        if split.is_retired {
+            return Err(shoal_core::Error::internal(format!("{} is no longer cached", split.url)));
+        }
+        Ok(self.storage.for_table(split.table_name.clone()))
     }
 
     pub(crate) async fn read_suffix(&self, split: &Split, length: u64) -> Result<Bytes> {
-        let storage = self.get_storage(split);
+        let storage = self.get_storage(split)?;
         let read = storage.read_suffix_if_match(
             &split.url,
             length,
@@ -136,7 +139,7 @@ impl ScanContext {
     }
 
     pub(crate) async fn read_range(&self, split: &Split, range: Range<u64>) -> Result<Bytes> {
-        let storage = self.get_storage(split);
+        let storage = self.get_storage(split)?;
         let read = storage.read_range_if_match(&split.url, range, split.e_tag.as_deref());
         read.await.inspect(|response| self.counters.record_response(response))
     }
@@ -151,6 +154,11 @@ impl ScanContext {
     /// Changes the most bytes that the memory cache holds, and evicts what exceeds them.
     pub fn set_cache_capacity(&self, cache_bytes: u64) {
         self.cache.set_capacity(cache_bytes);
+    }
+
+    /// Returns the most bytes that the cache may hold.
+    pub fn get_cache_capacity(&self) -> u64 {
+        self.cache.get_capacity()
     }
 
     /// Returns the number of bytes that the cache holds.

@@ -206,7 +206,8 @@ impl TableScanExec {
         self.fragment_key
     }
 
-    pub(crate) fn with_fragment_key(&self, fragment_key: Option<u128>) -> Self {
+    /// Returns this scan with another result of [`Self::get_fragment_key`].
+    pub fn with_fragment_key(&self, fragment_key: Option<u128>) -> Self {
         Self { fragment_key, ..self.clone() }
     }
 

@@ -50,6 +50,7 @@ impl TableScanExec {
         let copy_split = |split: &Split| Split {
             deletes: Vec::new(),
             restriction: restriction.clone(),
+            row_mask: None,
             ..split.clone()
         };
         let spec = ScanSpec {

@@ -59,6 +59,7 @@ mod pruning;
 mod ranges;
 mod read_counts;
 mod row_group;
+mod row_mask;
 mod segment;
 mod sharing;
 mod skipping;
@@ -85,12 +86,14 @@ pub use exec::TableScanExec;
 pub use expression::{RowExpression, SegmentExpression};
 pub use filter::SegmentFilter;
 pub use fragment_cache::{
-    CachedResult, IndexLookup, PartialResult, ResultScope, ResultSlot, ReuseMode, ReuseOptions,
-    ReusePlan, ScanScope, ScopedResult, UnitResult,
+    CachedResult, IndexLookup, KeySet, PartialResult, ResultScope, ResultSlot, ReuseMode,
+    ReuseOptions, ReusePlan, RowSet, RowSetReader, ScanScope, ScopedResult, UnitResult,
+    separate_row_sets,
 };
 pub use int96::has_undeclared_zone;
 pub use ranges::{ColumnRange, declare_ranges, remove_split_details};
 pub use read_counts::ReadCounter;
+pub use row_mask::RowMask;
 pub use segment::{RowOrigin, Segment};
 pub use sharing::WeakMap;
 pub use sort_bound::SortBound;

@@ -26,6 +26,7 @@ use crate::projection::{ProjectedColumn, Projection};
 use crate::pruning::{has_only_ordered_casts, prune_row_groups};
 use crate::ranges::{ColumnRange, list_column_ranges};
 use crate::row_group::{LoadedRowGroup, SelectedRowGroup};
+use crate::row_mask::apply_row_masks;
 use crate::skipping::{ProbeHistory, apply_indexes, probe_row_groups, should_probe};
 use crate::value_lookup::{ValueCondition, look_up_values};
 use crate::{ReadCounter, ScanContext, ScanSpec, SegmentFilter, SortBound, Split};
@@ -407,6 +408,7 @@ impl Loader {
         }
         self.update_read_counts(|counts| counts.row_group_count += owned_count as u64);
         context.counters.pruned_row_groups.increment((owned_count - row_groups.len()) as u64);
+        apply_row_masks(&self.splits, &mut row_groups);
         add_row_filters(context, &self.scan, &self.splits, &mut row_groups).await?;
         for row_group in &mut row_groups {
             if row_group.row_filter.as_ref().is_some_and(|filter| filter.reads_keys()) {

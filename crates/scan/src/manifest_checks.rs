@@ -39,7 +39,7 @@ pub(crate) async fn check_file_size(
     error: Error,
 ) -> Result<()> {
     let read_size =
-        || async { context.get_storage(split).head(&split.url).await.map(|object| object.size) };
+        || async { context.get_storage(split)?.head(&split.url).await.map(|object| object.size) };
     let size = *footer.file_size.get_or_try_init(read_size).await?;
     if size == split.file_size { Ok(()) } else { Err(error) }
 }

@@ -58,6 +58,11 @@ pub fn declare_ranges(fragment: PlanRef) -> Result<PlanRef> {
 /// Returns `fragment` without what the keys of partial results name for each split: the conditions
 /// that [`declare_ranges`] describes, and the delete files. The result is fit only for hashing.
 pub fn remove_split_details(fragment: PlanRef) -> Result<PlanRef> {
+    remove_deletes(remove_ranges(fragment, |_| true)?)
+}
+
+/// Removes the delete files from the scan that reads the splits of the tasks.
+pub(crate) fn remove_deletes(fragment: PlanRef) -> Result<PlanRef> {
     let remove_deletes = |operator: PlanRef| {
         let scan = operator.downcast_ref::<TableScanExec>();
         let Some(scan) = scan.filter(|scan| scan.get_splits().is_empty()) else {
@@ -65,19 +70,26 @@ pub fn remove_split_details(fragment: PlanRef) -> Result<PlanRef> {
         };
         let mut spec = ScanSpec::clone(scan.get_spec());
         (spec.delete_groups, spec.key_columns) = (Vec::new(), Arc::new(Schema::empty()));
+        spec.table_directories.clear();
         let shared = SharedScan::new(Arc::new(spec), scan.get_predicate().cloned());
         Ok(Transformed::yes(Arc::new(scan.with_shared_scan(shared)) as PlanRef))
     };
-    remove_ranges(fragment)?.transform_up(remove_deletes).data()
+    fragment.transform_up(remove_deletes).data()
 }
 
-fn remove_ranges(fragment: PlanRef) -> Result<PlanRef> {
+/// Removes from the filter of that scan the ranges of the columns whose type `is_removed`.
+pub(crate) fn remove_ranges(
+    fragment: PlanRef,
+    is_removed: fn(&DataType) -> bool,
+) -> Result<PlanRef> {
     rewrite_filtered_scans(fragment, |_, filter, scan| {
         let retain_others = |predicate: &PhysicalExprRef| {
             let conjuncts = split_conjunction(predicate).into_iter();
-            conjunction(
-                conjuncts.filter(|it| parse_column_range(it, scan.get_spec()).is_none()).cloned(),
-            )
+            let is_retained = |conjunct: &&PhysicalExprRef| {
+                parse_column_range(conjunct, scan.get_spec())
+                    .is_none_or(|(index, _)| !is_removed(scan.schema().field(index).data_type()))
+            };
+            conjunction(conjuncts.filter(is_retained).cloned())
         };
         let shared =
             SharedScan::new(scan.get_spec().clone(), scan.get_predicate().map(retain_others));
@@ -103,7 +115,7 @@ fn rewrite_filtered_scans(
     fragment.transform_up(visit).data()
 }
 
-fn parse_column_range(
+pub(crate) fn parse_column_range(
     conjunct: &PhysicalExprRef,
     spec: &ScanSpec,
 ) -> Option<(usize, RangeInclusive<i128>)> {
@@ -217,6 +229,25 @@ impl ColumnRange {
         let (mut min, mut max) = (i64::MAX, i64::MIN);
         for index in footer.list_row_groups(split) {
             let bounds = self.find_proven_row_group_bounds(footer, index, projection)?;
+            (min, max) = (min.min(bounds.0), max.max(bounds.1));
+        }
+        Some(min.into()..=max.into())
+    }
+
+    /// Returns bounds of the column's values in `split`, whether they are in range or not.
+    pub(crate) fn find_value_bounds(
+        &self,
+        split: &Split,
+        footer: &Footer,
+        projection: &Projection,
+    ) -> Option<RangeInclusive<i128>> {
+        if let Source::Absent { .. } = projection.columns[self.column_index].source {
+            let any_value = Self { bounds: i128::MIN..=i128::MAX, ..*self };
+            return any_value.find_proven_bounds(split, footer, projection);
+        }
+        let (mut min, mut max) = (i64::MAX, i64::MIN);
+        for index in footer.list_row_groups(split) {
+            let bounds = self.find_bounds(footer, index, projection)?;
             (min, max) = (min.min(bounds.0), max.max(bounds.1));
         }
         Some(min.into()..=max.into())

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{ColumnRange, Constant, Deletes};
+use crate::{ColumnRange, Constant, Deletes, RowMask};
 
 /// A byte range of one immutable Parquet file.
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
@@ -29,6 +29,13 @@ pub struct Split {
     /// sets it.
     #[serde(skip)]
     pub restriction: Option<Arc<ColumnRange>>,
+    /// If set, the split has only these rows, and no deletes. Only a worker sets it.
+    #[serde(skip)]
+    pub row_mask: Option<Arc<RowMask>>,
+    /// Whether no current snapshot is known to have the file. It is then read only from the caches,
+    /// since another file may have its URL by now. Only a worker sets it.
+    #[serde(skip)]
+    pub is_retired: bool,
     /// The table whose vended credentials and reserve permits the reads use. The reading node sets it.
     #[serde(skip)]
     pub table_name: Option<Arc<str>>,
@@ -63,6 +70,8 @@ impl Split {
             constants: Vec::new(),
             e_tag: None,
             restriction: None,
+            row_mask: None,
+            is_retired: false,
             table_name: None,
             group_id: None,
             deletes: Vec::new(),

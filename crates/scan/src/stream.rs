@@ -175,7 +175,7 @@ impl Scanner {
     }
 }
 
-fn report_read_error(spec: &ScanSpec, cause: &ArrowError) -> Error {
+pub(crate) fn report_read_error(spec: &ScanSpec, cause: &ArrowError) -> Error {
     Error::internal(format!("cannot read {}: {cause}", spec.table_name))
 }
 

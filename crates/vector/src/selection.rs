@@ -39,6 +39,16 @@ impl Selection {
         Self { row_count: bits.len(), selected_count: bits.count_set_bits(), mask }
     }
 
+    /// Returns a bit for each row, which is set if it is selected.
+    pub fn to_bitmap(&self) -> BooleanBuffer {
+        pack_mask(&self.get_mask())
+    }
+
+    /// Deselects all rows.
+    pub fn clear_rows(&mut self) {
+        *self = Self { selected_count: 0, mask: None, ..*self };
+    }
+
     /// Returns the number of rows, selected or not.
     pub fn get_row_count(&self) -> usize {
         self.row_count
@@ -71,7 +81,7 @@ impl Selection {
         let first = range.start().saturating_sub(base.into()).max(1);
         let last = range.end().saturating_sub(base.into()).min(vector.max_code.into());
         if first > last {
-            *self = Self { selected_count: 0, mask: None, ..*self };
+            self.clear_rows();
         } else if (first as u64..=last as u64) != vector.get_code_range() {
             self.retain_codes(&vector.codes, first as u64..=last as u64);
         }

@@ -54,6 +54,11 @@ impl FragmentDecoder {
         Ok(Fragment { plan: declare_ranges(narrow_struct_columns(fragment.plan)?)?, ..fragment })
     }
 
+    /// Decodes a fragment without preparing its scans or specialising its operators.
+    pub(crate) fn decode_generic(&self, encoded: &[u8]) -> Result<Fragment> {
+        Fragment::decode_generic(encoded, &self.context, |it| self.load_template(it))
+    }
+
     fn load_template(&self, encoded: &[u8]) -> Result<PlanRef> {
         let is_disabled =
             TestSwitch::NoPlanTemplates.is_enabled() || TestSwitch::NoCaches.is_enabled();

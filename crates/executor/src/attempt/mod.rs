@@ -402,7 +402,7 @@ impl Attempt<'_> {
 }
 
 /// Gives each scan among `leaves` the splits of `tasks`.
-fn assign_splits(
+pub(crate) fn assign_splits(
     mut leaves: Vec<PlanRef>,
     tasks: Vec<TaskDescriptor>,
     read_counter: &ReadCounter,

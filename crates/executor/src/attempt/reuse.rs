@@ -158,7 +158,8 @@ pub(crate) fn combine_results(
     Ok(concatenate(results.into_iter().map(create_plan).collect::<Result<_>>()?, None))
 }
 
-fn merge_outputs(fragment: &PlanRef, outputs: PlanRef) -> Result<PlanRef> {
+/// Returns a plan that reduces `outputs` of `fragment`, for which [`can_merge_outputs`] must hold.
+pub(crate) fn merge_outputs(fragment: &PlanRef, outputs: PlanRef) -> Result<PlanRef> {
     if let Some(sort) = fragment.downcast_ref::<SortExec>() {
         return Ok(Arc::new(SortExec::new(sort.expr().clone(), outputs).with_fetch(sort.fetch())));
     }

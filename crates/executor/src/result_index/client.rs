@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures::future::join_all;
 use metrics::counter;
 use shoal_core::{NodeId, UserKey, WorkloadClass};
@@ -11,13 +12,14 @@ use tokio::time::timeout;
 use super::{LookupResponse, MERGE_TIMEOUT, Operation, Request, ResultIndex, send_request};
 use crate::shuffle::message::decode_message;
 
-const LOOKUP_TIMEOUT: Duration = MERGE_TIMEOUT.saturating_add(Duration::from_millis(100));
+pub(super) const LOOKUP_TIMEOUT: Duration =
+    MERGE_TIMEOUT.saturating_add(Duration::from_millis(100));
 /// For this long after a failed lookup, the node's fragments are looked up at their backups.
 const SUSPICION_PERIOD: Duration = Duration::from_secs(10);
 
 impl ResultIndex {
     /// Returns what the index holds for the cacheable stages of `plan`.
-    pub async fn look_up_stages(
+    pub(super) async fn look_up_stages(
         &self,
         plan: &StagedPlan,
         class: WorkloadClass,
@@ -33,9 +35,7 @@ impl ResultIndex {
 
     async fn look_up_scan(&self, request: Request) -> Option<IndexedResults> {
         let index_node = self.choose_index_node(request.index_key).await?;
-        let response = send_request(&*self.peers, index_node, &[], request);
-        let Ok(Ok(response)) = timeout(LOOKUP_TIMEOUT, response).await else {
-            self.suspects.lock().insert(index_node, Instant::now() + SUSPICION_PERIOD);
+        let Some(response) = self.query_node(index_node, request, LOOKUP_TIMEOUT).await else {
             count_lookup("failed");
             return None;
         };
@@ -55,7 +55,22 @@ impl ResultIndex {
         }
     }
 
-    async fn choose_index_node(&self, index_key: u128) -> Option<NodeId> {
+    /// Returns the response of `node_id`. If that takes longer than `limit`, the node is suspected.
+    pub(super) async fn query_node(
+        &self,
+        node_id: NodeId,
+        request: Request,
+        limit: Duration,
+    ) -> Option<Bytes> {
+        let response = timeout(limit, send_request(&*self.peers, node_id, &[], request)).await;
+        let response = response.ok().and_then(Result::ok);
+        if response.is_none() {
+            self.suspects.lock().insert(node_id, Instant::now() + SUSPICION_PERIOD);
+        }
+        response
+    }
+
+    pub(super) async fn choose_index_node(&self, index_key: u128) -> Option<NodeId> {
         for node_id in self.peers.list_index_nodes(index_key) {
             if !self.is_suspected(node_id) && self.peers.is_eligible(node_id).await {
                 return Some(node_id);

@@ -8,6 +8,7 @@
 //! The index is a cache. Any request may fail, and the scan then runs as tasks.
 
 mod client;
+mod evaluation;
 mod replication;
 mod server;
 
@@ -19,13 +20,16 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use datafusion::common::Result;
 use parking_lot::Mutex;
+use quick_cache::sync::Cache;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
-use shoal_core::{NodeId, UserKey, WorkloadClass};
+use shoal_core::{NodeId, QueryGraph, UserKey, WorkloadClass};
+use shoal_planner::Recurrence;
 use shoal_scan::{ResultScope, ScanScope, ScopedResult};
 
 use self::replication::ReplicationState;
 use crate::batches::{concatenate_batches, measure_batch};
+use crate::incremental::{GraphForm, RecurrenceTable};
 use crate::shuffle::packing::encode_page;
 use crate::{Executor, wrap_error};
 
@@ -35,6 +39,7 @@ const MAX_EMBEDDED_BYTES: usize = 512 << 10;
 const PUBLICATION_BYTES: usize = 4 << 20;
 /// A longer merge continues for the next query, and this one runs without the index.
 const MERGE_TIMEOUT: Duration = Duration::from_millis(200);
+const EVALUATED_KEY_COUNT: usize = 16 << 10;
 
 /// Finds and reaches the nodes that hold the result index.
 #[async_trait]
@@ -61,6 +66,9 @@ pub struct ResultIndex {
     suspects: Mutex<FxHashMap<NodeId, Instant>>,
     /// The fragments whose results this node has recently served or received as a replica.
     replications: Mutex<FxHashMap<u128, ReplicationState>>,
+    recurrences: RecurrenceTable,
+    /// The keys of the recurring queries whose last run at this driver was answered by their evaluator.
+    evaluated_keys: Cache<u128, GraphForm>,
 }
 
 /// The trailer of a page.
@@ -80,6 +88,10 @@ enum Operation {
     Exclude,
     /// The response has those of the result keys that the receiver lacks.
     Renew(FxHashSet<u128>),
+    /// A query is about to run. The response has a [`GraphForm`] if the receiver offers to evaluate it.
+    Report(Recurrence),
+    /// The response is empty, or a page with the result.
+    Evaluate { recurrence: Recurrence, form: GraphForm, graph: QueryGraph, user: UserKey },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -97,7 +109,9 @@ impl ResultIndex {
     /// Makes `executor` publish its results through `peers`.
     pub fn new(executor: Arc<Executor>, peers: Arc<dyn IndexPeers>) -> Self {
         let peers = Arc::clone(executor.index_peers.get_or_init(|| peers));
-        Self { executor, peers, suspects: Mutex::default(), replications: Mutex::default() }
+        let (suspects, replications, recurrences) = Default::default();
+        let evaluated_keys = Cache::new(EVALUATED_KEY_COUNT);
+        Self { executor, peers, suspects, replications, recurrences, evaluated_keys }
     }
 }
 

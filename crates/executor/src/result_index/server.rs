@@ -47,6 +47,12 @@ impl ResultIndex {
                 counter!("shoal_result_index_received_total").increment(results.len() as u64);
                 context.index_results(index_key, fragment, divide_rows(rows.first(), results)?);
             }
+            Operation::Report(recurrence) => {
+                return encode_message([], &self.recurrences.record_sighting(recurrence));
+            }
+            Operation::Evaluate { recurrence, form, graph, user } => {
+                return self.serve_evaluation(recurrence, (form, graph), user).await;
+            }
             Operation::Exclude => context.exclude_from_index(index_key),
         }
         Ok(Bytes::new())

@@ -118,6 +118,15 @@ impl ExactSum {
         }
     }
 
+    pub(super) fn subtract_sum(&mut self, other: &Self) {
+        let BigFraction { mantissa, exponent } = other.to_fraction();
+        match i128::try_from(-&mantissa) {
+            Ok(mantissa) => self.add_term(mantissa, exponent),
+            Err(_) => (self.overflow.get_or_insert_default())
+                .add_fraction(BigFraction { mantissa: -mantissa, exponent }),
+        }
+    }
+
     fn get_inline_part(&self) -> BigFraction {
         BigFraction { mantissa: self.mantissa.into(), exponent: self.exponent }
     }

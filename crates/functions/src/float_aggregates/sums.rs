@@ -1,6 +1,6 @@
 //! `sum` and `avg`.
 
-use arrow::array::{Array, ArrayRef};
+use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Float64Type};
 use datafusion::common::Result;
 use datafusion::common::cast::as_float64_array;
@@ -64,6 +64,29 @@ impl FloatSum {
     /// Returns the column of partial states that `sum` and `avg` merge.
     pub fn encode_states(sums: impl IntoIterator<Item = Self>) -> ArrayRef {
         encode_states(sums)
+    }
+
+    /// Returns the partial states of the terms that are in `states` but not in their subsets `removed`,
+    /// in which NULL has no terms. Returns `None` if one of those is not finite, or if a difference is
+    /// a zero, whose sign is unknown.
+    pub fn subtract_states(states: &ArrayRef, removed: &ArrayRef) -> Option<ArrayRef> {
+        let [states, removed] = [states, removed].map(|column| {
+            let states = column.as_binary::<i32>().iter();
+            states.map(|bytes| {
+                bytes.map_or(Some(Self::default()), |mut it| Self::read_state(&mut it))
+            })
+        });
+        let subtract_state = |(state, removed): (Option<Self>, Option<Self>)| {
+            let (mut state, removed) = (state?, removed?);
+            state.term_count = state.term_count.checked_sub(removed.term_count)?;
+            if state.term_count == 0 {
+                return Some(Self::default());
+            }
+            state.finite_sum.subtract_sum(&removed.finite_sum);
+            let is_known = removed.special_sum == 0.0 && state.finite_sum.round_to_float() != 0.0;
+            (removed.term_count == 0 || is_known).then_some(state)
+        };
+        states.zip(removed).map(subtract_state).collect::<Option<Vec<_>>>().map(encode_states)
     }
 
     fn round_sum(&self) -> Result<Option<f64>> {
@@ -192,6 +215,25 @@ mod tests {
                 );
                 assert_eq!(encode_state(&sum), expected_state, "{terms:?}");
             }
+        }
+    }
+
+    #[test]
+    fn subtraction_gives_the_state_of_the_remaining_terms_or_fails() {
+        let encode_terms = |terms: &[f64]| encode_states([add_terms(terms)]);
+        let cases: [(&[f64], &[f64], bool); 7] = [
+            (&[0.1, 0.2], &[0.3, 1e16], true),
+            (&[1e-300], &[1e300, 1.0], true),
+            (&[], &[f64::NAN], true),
+            (&[-0.0], &[], true),
+            (&[f64::INFINITY, 1.0], &[2.0], true),
+            (&[1.0], &[f64::INFINITY], false),
+            (&[-0.0], &[1.0], false),
+        ];
+        for (remaining, removed, is_known) in cases {
+            let states = encode_terms(&[remaining, removed].concat());
+            let difference = FloatSum::subtract_states(&states, &encode_terms(removed));
+            assert_eq!(difference, is_known.then(|| encode_terms(remaining)), "{remaining:?}");
         }
     }
 

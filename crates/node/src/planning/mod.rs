@@ -18,10 +18,10 @@ use datafusion::scalar::ScalarValue;
 use futures::FutureExt;
 use itertools::Either;
 use shoal_catalog::Catalog;
-use shoal_core::{QueryGraph, RequiredGrants, Result, Snapshots};
+use shoal_core::{QueryGraph, RequiredGrants, Result, Snapshots, TestSwitch, WorkloadClass};
 use shoal_ledger::{Ledger, WriteMarker};
 use shoal_pgcatalog::{Backends, QueryLimiter, SystemCatalog};
-use shoal_planner::{SplitOptions, StagedPlan, check_scan_size, plan_stages};
+use shoal_planner::{PlanRef, Recurrence, check_scan_size};
 use shoal_server::QueryRequest;
 use shoal_sql::{Description, PlannedQuery, Query, Session, SqlPlanner, convert_error};
 use shoal_writer::Writer;
@@ -35,7 +35,7 @@ use crate::planning::resolver::SnapshotRecorder;
 
 pub(crate) enum PlanSource {
     /// With the result's columns under their client-facing names.
-    Planned(StagedPlan, SchemaRef),
+    Planned(PlanRef, SchemaRef),
     /// The graph of an identical query.
     Reused(QueryGraph),
 }
@@ -106,7 +106,6 @@ impl QueryPlanner {
     pub(crate) async fn plan_query<F: Future<Output = Option<QueryGraph>>>(
         &self,
         QueryRequest { session, query, parameters, .. }: &QueryRequest,
-        options: &SplitOptions,
         scan_limit_bytes: Option<u64>,
         predictions: Option<&Predictions>,
         find_graph: impl FnOnce(u128) -> F,
@@ -132,7 +131,7 @@ impl QueryPlanner {
             check_scan_size(&planned.plan, limit_bytes)?;
         }
         let source = match planned {
-            Either::Left(it) => PlanSource::Planned(plan_stages(it.plan, options)?, it.schema),
+            Either::Left(it) => PlanSource::Planned(it.plan, it.schema),
             Either::Right(graph) => PlanSource::Reused(graph),
         };
         let is_listing = query.is_catalog_query() || !tables.virtual_tables.into_inner().is_empty();
@@ -160,4 +159,23 @@ impl QueryPlanner {
         let plan = MemorySourceConfig::try_new_exec(&[vec![rows.clone()]], rows.schema(), None);
         Ok(PlannedQuery { plan: plan.map_err(convert_error)?, schema })
     }
+}
+
+/// Returns what identifies the refreshes of `request`, if they may be evaluated incrementally.
+pub(crate) fn describe_recurrence(
+    QueryRequest { session, query, .. }: &QueryRequest,
+    plan: &PlanRef,
+) -> Option<Recurrence> {
+    let is_eligible = session.get_workload_class() == WorkloadClass::Dashboard
+        && ![TestSwitch::NoQuerySharing, TestSwitch::NoCaches].iter().any(|it| it.is_enabled());
+    (session.is_fragment_cache_enabled()
+        && query.get_write().is_none()
+        && (is_eligible || TestSwitch::ForceIncremental.is_enabled()))
+    .then(|| {
+        shoal_planner::describe_recurrence(
+            plan,
+            query.get_text(),
+            session.get_time_zone().to_string(),
+        )
+    })?
 }

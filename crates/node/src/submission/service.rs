@@ -36,7 +36,7 @@ use crate::memory::guard::is_memory_short;
 use crate::memory::plans::{PlanMemory, PlanningAccount};
 use crate::planning::limiter::NodeLimiter;
 use crate::planning::predictions::Predictions;
-use crate::planning::{PinnedPlan, PlanSource, QueryPlanner};
+use crate::planning::{PinnedPlan, PlanSource, QueryPlanner, describe_recurrence};
 use crate::readiness::store_access::StoreAccessChecker;
 use crate::sharing::{QuerySharing, Role, derive_sharing_key};
 use crate::submission::acceptance::{PlannedSubmission, Preparation, convert_lookup};
@@ -246,9 +246,10 @@ impl NodeService {
     pub(crate) async fn explain_locally(&self, request: QueryRequest) -> Result<String> {
         let (planner, options) = (Arc::clone(&self.planner), self.create_split_options(&request));
         let explain = |request| async move {
-            match planner.plan_query(&request, &options, None, None, |_| ready(None)).await?.source
-            {
-                PlanSource::Planned(stages, _) => Ok(stages.to_string()),
+            match planner.plan_query(&request, None, None, |_| ready(None)).await?.source {
+                PlanSource::Planned(plan, _) => {
+                    Ok(shoal_planner::plan_stages(plan, &options)?.to_string())
+                }
                 PlanSource::Reused(_) => Err(Error::internal("EXPLAIN reused a graph")),
             }
         };
@@ -431,19 +432,15 @@ impl NodeService {
             };
             let PinnedPlan { source, catalog_time, snapshots, tables, listing_grants, write } =
                 planner
-                    .plan_query(
-                        &request,
-                        &options,
-                        limits.scan_bytes,
-                        predictions.as_deref(),
-                        find_graph,
-                    )
+                    .plan_query(&request, limits.scan_bytes, predictions.as_deref(), find_graph)
                     .await?;
             let parameters = request.parameters.iter().map(ToString::to_string).collect();
             let graph = match source {
-                PlanSource::Planned(stages, schema) => {
-                    let reused = result_index.look_up_stages(&stages, class, user).await;
-                    stages.encode_remainder(&schema, &reused)?
+                PlanSource::Planned(plan, schema) => {
+                    let recurrence = describe_recurrence(&request, &plan);
+                    result_index
+                        .encode_graph(plan, &options, &schema, recurrence, (class, user))
+                        .await?
                 }
                 PlanSource::Reused(graph) => graph,
             };

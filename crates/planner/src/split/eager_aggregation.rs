@@ -74,7 +74,9 @@ impl Splitter<'_> {
                 && !function.is_distinct()
                 && function.order_bys().is_empty()
         });
+        // An incremental run joins only the changed rows, but would join all groups.
         if *aggregate.mode() != AggregateMode::Single
+            || self.options.is_incremental
             || group_by.has_grouping_set()
             || !has_small_states
         {

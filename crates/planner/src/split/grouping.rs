@@ -50,6 +50,15 @@ impl Splitter<'_> {
                 self.split_ordered_groups(plan, keys, is_ordered)
             };
         }
+        // The count of each value can be subtracted, unlike a set of values.
+        if self.options.is_incremental
+            && *aggregate.mode() == AggregateMode::Single
+            && !has_order(aggregate.input())
+            && can_expand_distinct(plan, aggregate)
+            && let Some(expanded) = expand_distinct(plan, aggregate)?
+        {
+            return self.split(&expanded, false);
+        }
         if handles_skew && !has_order(aggregate.input()) {
             if can_divide_lists(aggregate)
                 && (!can_expand_distinct(plan, aggregate)

@@ -167,7 +167,11 @@ impl Splitter<'_> {
             let keys = std::iter::zip(join.get_keys(side), join.get_keys(side.negate()));
             keys.enumerate().find_map(|(key_index, (build_key, probe_key))| {
                 let build = trace_build_key(join.get_input(side), &build_key)?;
-                if build.scan.get_splits().is_empty() || !self.is_large_build(&build) {
+                // An incremental run follows the changes of groups only through a shuffle.
+                if build.scan.get_splits().is_empty()
+                    || !self.is_large_build(&build)
+                    || build.is_grouped && self.options.is_incremental
+                {
                     return None;
                 }
                 let find_build = |it: &Join| self.find_lookup_side(it);

@@ -42,7 +42,7 @@ pub(crate) fn list_uniform_functions(plan: &PlanRef) -> Option<&[WindowFunction]
         .then_some(functions)
 }
 
-pub(super) fn list_window_functions(plan: &PlanRef) -> Option<&[WindowFunction]> {
+pub(crate) fn list_window_functions(plan: &PlanRef) -> Option<&[WindowFunction]> {
     (plan.downcast_ref().map(WindowAggExec::window_expr))
         .or_else(|| plan.downcast_ref().map(BoundedWindowAggExec::window_expr))
 }

@@ -43,6 +43,12 @@ pub(crate) struct RowFilter {
 }
 
 impl RowFilter {
+    /// Returns a filter that leaves the given rows of each segment of a row group of the file at `url`.
+    pub(crate) fn from_live_rows(url: Arc<str>, segments: Vec<LiveRows>) -> Self {
+        let mask = Some(Arc::new(DeleteMask { applied: Vec::new(), segments }));
+        Self { url, ids: Vec::new(), mask, deletes: Vec::new() }
+    }
+
     pub(super) fn list_deletes(&self) -> impl Iterator<Item = (&DecodedDeletes, usize)> {
         self.deletes
             .iter()

@@ -9,7 +9,10 @@
 
 mod history;
 mod index;
+mod key_sets;
+mod row_sets;
 mod scope;
+mod time_ranges;
 mod tree;
 mod units;
 
@@ -22,7 +25,10 @@ use shoal_core::QueryId;
 pub(crate) use self::history::ReuseHistory;
 pub(crate) use self::index::SharedIndex;
 pub use self::index::{IndexLookup, ScopedResult};
+pub use self::key_sets::KeySet;
+pub use self::row_sets::{RowSet, RowSetReader};
 pub use self::scope::{ResultScope, ScanScope};
+pub use self::time_ranges::separate_row_sets;
 use self::tree::find_results;
 pub(crate) use self::units::hash_split;
 use self::units::{Unit, UnitBuilder};

@@ -176,7 +176,9 @@ pub(crate) fn hash_split(scan: &SharedScan, split: &Split) -> u128 {
     let SharedScan { spec, group_keys, .. } = scan;
     let deletes =
         Vec::from_iter(split.deletes.iter().map(|it| group_keys.identify_deletes(spec, it)));
-    compute_hash((FileKey::new(split), &split.range, &split.restriction, &split.constants, deletes))
+    let deletes = (!deletes.is_empty()).then_some((deletes, &spec.table_directories));
+    let rows = (&split.range, &split.restriction, &split.row_mask);
+    compute_hash((FileKey::new(split), rows, &split.constants, deletes))
 }
 
 #[cfg(test)]

@@ -35,6 +35,21 @@ fn names_a_missing_file_in_both_phases_and_does_not_cache_the_failure() {
 }
 
 #[test]
+fn reads_a_retired_split_only_from_the_cache() {
+    let fixture = Fixture::new();
+    let (batch, spec) = create_sequence(10, 1);
+    let current = [fixture.write_file(&batch)];
+    let retired = [Split { is_retired: true, ..current[0].clone() }];
+    assert_file_error(
+        &fixture.read_splits(&spec, &retired).unwrap_err(),
+        ErrorKind::Internal,
+        &current[0],
+    );
+    let expected = fixture.read_splits(&spec, &current).unwrap();
+    assert_eq!(fixture.read_splits(&spec, &retired).unwrap(), expected);
+}
+
+#[test]
 fn names_a_truncated_file() {
     let fixture = Fixture::with_cache_bytes(0);
     let (batch, spec) = create_sequence(10_000, 1);

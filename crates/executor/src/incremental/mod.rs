@@ -1,0 +1,98 @@
+//! Answers a query that keeps recurring on one node, from the rows that changed since its last run.
+//!
+//! 1. `recurrence` recognises the runs of one query, and decides whether to keep state for it.
+//! 2. `graph` runs all stages of a run in this process, without tasks or shuffles.
+//! 3. `scan_stage` keeps the output of a stage that reduces a scan, with the `row_sets` that it includes
+//!    of that scan and of its `joined_tables`. `reduction` adds the output of new rows to it, and
+//!    subtracts that of removed ones.
+//! 4. `consumer` does the same after a shuffle, for the keys whose rows have changed.
+//!
+//! The driver makes the answer a constant of its graph, so no graph refers to this state. After any
+//! failure it runs the original graph instead, which also reports the query's own errors.
+
+mod consumer;
+mod graph;
+mod joined_tables;
+mod keyed_rows;
+mod outputs;
+mod recurrence;
+mod reduction;
+mod row_sets;
+mod scan_stage;
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use datafusion::common::{DataFusionError, Result};
+use metrics::counter;
+use shoal_core::{Priority, QueryGraph, QueryId, UserKey, WorkloadClass};
+use tokio::runtime::Handle;
+use tokio::sync::Mutex;
+use tokio::time::timeout;
+
+use self::graph::{GraphRun, GraphState};
+pub(crate) use self::recurrence::{GraphForm, RecurrenceTable, RecurringQuery};
+use self::row_sets::ScanTooLarge;
+use crate::attempt::resources::AttemptResources;
+use crate::attempt::wait_for_stop;
+use crate::{Executor, find_cause, wrap_error};
+
+/// It bounds the first run, which may read all its files from the store.
+const RUN_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Returns the result of `graph`, and keeps its state for the next run of `query`.
+pub(crate) async fn evaluate_graph(
+    executor: &Arc<Executor>,
+    query: &Arc<RecurringQuery>,
+    graph: QueryGraph,
+    user: UserKey,
+) -> Result<RecordBatch> {
+    let (account_id, class) = (QueryId(rand::random()), WorkloadClass::Dashboard);
+    let _lease = executor.open_account(account_id, class, user);
+    let entry = executor.store.open_query(account_id);
+    let account = Arc::clone(&entry.memory.account);
+    let context = AttemptResources::new(executor, &entry.memory, false).create_context(
+        &executor.context,
+        &entry.memory,
+        None,
+    )?;
+
+    let mut run = query.start_run().await;
+    let shared: Arc<Mutex<GraphState>> =
+        executor.scan.get_join_tables(query.state_key).unwrap_or_default();
+    // A run that fails or is dropped leaves no state.
+    let earlier = std::mem::take(&mut *shared.lock().await);
+    let evaluation = GraphRun::new(Arc::clone(executor), context, earlier).run_graph(graph);
+    // Scans need sockets, which the runtime of the compute threads does not have.
+    let (runtime, mut evaluation) = (Handle::current(), Box::pin(evaluation));
+    let job = poll_fn(move |context| {
+        let _runtime = runtime.enter();
+        evaluation.as_mut().poll(context)
+    });
+    let priority = Priority { class, accepted_at_micros: run.get_priority_micros() };
+    let share = executor.pool.create_share(Arc::clone(&account), priority, user);
+    let (outcome, compute_time) = tokio::select! {
+        outcome = timeout(RUN_TIMEOUT, executor.pool.run_job(share, job)) => {
+            outcome.map_err(wrap_error)?
+        }
+        cause = wait_for_stop(&account) => return Err(wrap_error(cause)),
+    };
+    if outcome.as_ref().is_err_and(|error| find_cause::<ScanTooLarge>(error).is_some()) {
+        run.request_indexed_graph();
+    }
+    let (rows, state) = outcome?;
+    let memory_bytes = state.get_memory_bytes();
+    counter!("shoal_incremental_cpu_microseconds_total").increment(compute_time.as_micros() as u64);
+    if run.record_success(compute_time, state.is_reused) {
+        *shared.lock().await = state;
+        executor.scan.insert_join_tables(query.state_key, shared, memory_bytes);
+    }
+    Ok(rows)
+}
+
+/// Returns the error that sends a query back to its driver because of `cause`.
+fn create_fallback_error(cause: &str) -> DataFusionError {
+    DataFusionError::NotImplemented(cause.to_owned())
+}

@@ -1,0 +1,410 @@
+//! Adds to and subtracts from the output of a partial aggregate or a top-N sort.
+
+use std::iter::zip;
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, ArrowNativeTypeOp, AsArray, BooleanArray, BooleanBufferBuilder, ListArray,
+    PrimitiveArray, RecordBatch, UInt32Array, downcast_primitive_array,
+};
+use arrow::buffer::OffsetBuffer;
+use arrow::compute::kernels::cmp::{distinct, not_distinct};
+use arrow::compute::{concat_batches, filter, filter_record_batch, not, nullif, take};
+use arrow::datatypes::{ArrowPrimitiveType, DataType, Int64Type, SchemaRef, ToByteSlice};
+use arrow::row::{RowConverter, Rows, SortField};
+use datafusion::common::Result;
+use datafusion::execution::{FunctionRegistry, TaskContext};
+use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
+use datafusion::physical_expr::expressions::lit;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
+use datafusion::physical_plan::sorts::sort::SortExec;
+use futures::{StreamExt, TryStreamExt};
+use itertools::Itertools;
+use rustc_hash::FxHashMap;
+use shoal_functions::float_aggregates::FloatSum;
+use shoal_planner::{OperatorExec, PlanRef, RowSource, cast_batch, is_deterministic};
+
+use super::create_fallback_error;
+use super::keyed_rows::{KeyedRows, encode_rows};
+use crate::attempt::reuse::{can_merge_outputs, merge_outputs};
+use crate::batches::measure_batch;
+use crate::memory::create_reservation;
+use crate::pool::yielding::yield_between_batches;
+
+/// The root of a stage.
+pub(super) struct Reduction {
+    /// An aggregate also counts the rows of each group, and the values of each sum.
+    plan: PlanRef,
+    /// The number of columns without those counts.
+    column_count: usize,
+    key_count: usize,
+    /// The rule for each column after the keys. A sort has none.
+    rules: Vec<Subtraction>,
+}
+
+/// How the state of some rows is removed from that of a superset.
+#[derive(Clone, Copy, PartialEq)]
+enum Subtraction {
+    Count,
+    /// The sum is NULL if this other column becomes zero.
+    Sum {
+        count_index: usize,
+    },
+    /// It fails only for infinite terms, and for terms that add up to zero.
+    FloatSum,
+    /// A minimum or maximum is known only if no removed row has it, or if an added one has.
+    Extreme,
+    /// The elements of an `array_agg` without an order.
+    List,
+    Unsupported,
+}
+
+impl Reduction {
+    /// Returns `None` unless the outputs of `plan` can be merged. `context` has the functions.
+    pub(super) fn new(plan: &PlanRef, context: &TaskContext) -> Result<Option<Self>> {
+        let column_count = plan.schema().fields().len();
+        if !can_merge_outputs(plan) || !is_deterministic(plan.children()[0]) {
+            return Ok(None);
+        }
+        let Some(aggregate) = plan.downcast_ref::<AggregateExec>() else {
+            let top_rows = Self { plan: plan.clone(), column_count, key_count: 0, rules: vec![] };
+            return Ok(plan.fetch().map(|_| top_rows));
+        };
+        let schema = aggregate.input().schema();
+        let (mut counts, mut rules) = (vec![(lit(1_i64), None)], Vec::new());
+        for (function, condition) in zip(aggregate.aggr_expr(), aggregate.filter_expr()) {
+            let mut rule = choose_subtraction(function, column_count)?;
+            if let (Subtraction::Sum { count_index }, [argument]) =
+                (&mut rule, &function.expressions()[..])
+                && (condition.is_some() || argument.nullable(&schema)?)
+            {
+                *count_index += counts.len();
+                counts.push((argument.clone(), condition.clone()));
+            }
+            rules.extend(function.state_fields()?.iter().map(|_| rule));
+        }
+        let key_count = column_count - rules.len();
+        let (mut functions, mut filters) =
+            (aggregate.aggr_expr().to_vec(), aggregate.filter_expr().to_vec());
+        for (index, (argument, condition)) in counts.into_iter().enumerate() {
+            let count = AggregateExprBuilder::new(context.udaf("count")?, vec![argument]);
+            functions
+                .push(count.schema(schema.clone()).alias(format!("rows#{index}")).build()?.into());
+            filters.push(condition);
+            rules.push(Subtraction::Count);
+        }
+        let (group_by, input) = (aggregate.group_expr().clone(), aggregate.input().clone());
+        let mode = AggregateMode::Partial;
+        let plan =
+            Arc::new(AggregateExec::try_new(mode, group_by, functions, filters, input, schema)?);
+        Ok(Some(Self { plan, column_count, key_count, rules }))
+    }
+
+    /// Returns the plan whose outputs [`Self::update_rows`] takes.
+    pub(super) fn get_plan(&self) -> &PlanRef {
+        &self.plan
+    }
+
+    /// Returns whether a subtraction is unlikely to fail.
+    pub(super) fn is_invertible(&self) -> bool {
+        let is_invertible =
+            |rule| !matches!(rule, &Subtraction::Extreme | &Subtraction::Unsupported);
+        !self.rules.is_empty() && self.rules.iter().all(is_invertible)
+    }
+
+    /// Returns whether `columns` are the keys of an aggregate, in their order.
+    pub(super) fn has_keys(&self, columns: &[usize]) -> bool {
+        columns.iter().copied().eq(0..self.key_count)
+    }
+
+    /// Returns an empty container for outputs, in which a key may have several rows.
+    pub(super) fn create_rows(&self) -> KeyedRows {
+        KeyedRows::new(0..self.key_count)
+    }
+
+    /// Merges `added` into `rows`, and subtracts `removed`, whose input must be part of theirs. Adds
+    /// the hashes of their keys to `changed`.
+    /// Returns false, and leaves `rows` unusable, if the states do not determine the difference.
+    pub(super) async fn update_rows(
+        &self,
+        rows: &mut KeyedRows,
+        added: Vec<RecordBatch>,
+        removed: Vec<RecordBatch>,
+        changed: &mut Vec<u64>,
+        context: &Arc<TaskContext>,
+    ) -> Result<bool> {
+        let (mut added, removed) =
+            (self.drop_empty_groups(added)?, self.drop_empty_groups(removed)?);
+        if added.is_empty() && removed.is_empty() {
+            return Ok(true);
+        } else if !removed.is_empty() && self.rules.contains(&Subtraction::Unsupported) {
+            return Ok(false);
+        }
+        let start_index = changed.len();
+        changed.extend(added.iter().chain(&removed).flat_map(|batch| rows.hash_keys(batch)));
+        let has_extremes = !removed.is_empty() && self.rules.contains(&Subtraction::Extreme);
+        let added_groups = match has_extremes && !added.is_empty() {
+            true => Some(self.merge_rows(added.clone(), context).await?),
+            false => None,
+        };
+        added.extend(rows.take_rows(&changed[start_index..].iter().copied().collect())?);
+        let mut merged = self.merge_rows(added, context).await?;
+        if !removed.is_empty() {
+            let removed = self.merge_rows(removed, context).await?;
+            let difference = match self.plan.downcast_ref::<SortExec>() {
+                Some(sort) => are_after_top_rows(sort, &merged, &removed)?.then_some(merged),
+                None => self.subtract_groups(&merged, &removed, added_groups.as_ref())?,
+            };
+            let Some(difference) = difference else { return Ok(false) };
+            merged = difference;
+        }
+        rows.insert_rows(vec![merged])?;
+        Ok(true)
+    }
+
+    /// Removes the totals that an aggregate emits for no rows, and then the empty batches.
+    fn drop_empty_groups(&self, mut batches: Vec<RecordBatch>) -> Result<Vec<RecordBatch>> {
+        for batch in batches.iter_mut().filter(|_| !self.rules.is_empty()) {
+            *batch = filter_record_batch(batch, &not(&is_zero(batch.column(self.column_count)))?)?;
+        }
+        batches.retain(|batch| batch.num_rows() > 0);
+        Ok(batches)
+    }
+
+    async fn merge_rows(
+        &self,
+        batches: Vec<RecordBatch>,
+        context: &Arc<TaskContext>,
+    ) -> Result<RecordBatch> {
+        let schema = self.plan.schema();
+        let rows = create_leaf(batches, schema.clone());
+        let merged = collect_rows(merge_outputs(&self.plan, rows)?, context).await?;
+        let merged: Vec<_> = merged.into_iter().map(|it| cast_batch(it, &schema)).try_collect()?;
+        Ok(concat_batches(&schema, &merged)?)
+    }
+
+    /// `groups` include both `removed` and `added`.
+    fn subtract_groups(
+        &self,
+        groups: &RecordBatch,
+        removed: &RecordBatch,
+        added: Option<&RecordBatch>,
+    ) -> Result<Option<RecordBatch>> {
+        let added_indices = added.map(|it| match_keys(groups, it, self.key_count)).transpose()?;
+        let Some(indices) = match_keys(groups, removed, self.key_count)? else {
+            return Ok(None);
+        };
+        let operands = removed.columns()[self.key_count..].iter();
+        let operands: Vec<_> = operands.map(|it| take(it, &indices, None)).try_collect()?;
+        let mut columns = groups.columns().to_vec();
+        let list_rules = || zip(self.key_count.., zip(&self.rules, &operands));
+        for (index, (rule, operand)) in list_rules() {
+            if let Subtraction::Count | Subtraction::Sum { .. } = rule {
+                columns[index] = subtract_numbers(&columns[index], operand)?;
+            } else if let Subtraction::FloatSum = rule {
+                let Some(sums) = FloatSum::subtract_states(&columns[index], operand) else {
+                    return Ok(None);
+                };
+                columns[index] = sums;
+            }
+        }
+        let has_rows = not(&is_zero(&columns[self.column_count]))?;
+        for (index, (rule, operand)) in list_rules() {
+            match *rule {
+                Subtraction::Sum { count_index } if count_index != self.column_count => {
+                    columns[index] = nullif(&columns[index], &is_zero(&columns[count_index]))?;
+                }
+                Subtraction::List => match subtract_lists(&columns[index], operand, &has_rows)? {
+                    Some(lists) => columns[index] = lists,
+                    None => return Ok(None),
+                },
+                Subtraction::Extreme => {
+                    let is_removed = not_distinct(&columns[index], operand)?;
+                    let mut unknown = is_removed.values() & has_rows.values();
+                    if let (Some(added), Some(Some(indices))) = (added, &added_indices) {
+                        let added = take(added.column(index), indices, None)?;
+                        unknown = &unknown & distinct(&columns[index], &added)?.values();
+                    }
+                    if unknown.set_indices().any(|row| operand.is_valid(row)) {
+                        return Ok(None);
+                    }
+                }
+                _ => {}
+            }
+        }
+        Ok(Some(filter_record_batch(&RecordBatch::try_new(groups.schema(), columns)?, &has_rows)?))
+    }
+}
+
+/// A sum gets the column `count_index`.
+fn choose_subtraction(function: &AggregateFunctionExpr, count_index: usize) -> Result<Subtraction> {
+    let [state] = &function.state_fields()?[..] else { return Ok(Subtraction::Unsupported) };
+    let is_exact = state.data_type().is_integer() || state.data_type().is_decimal();
+    Ok(match function.fun().name() {
+        _ if function.is_distinct() => Subtraction::Unsupported,
+        "count" if is_exact => Subtraction::Count,
+        "sum" if is_exact => Subtraction::Sum { count_index },
+        "sum" | "avg" if function.field().data_type() == &DataType::Float64 => {
+            Subtraction::FloatSum
+        }
+        "array_agg"
+            if let DataType::List(element) = state.data_type()
+                && element
+                    .data_type()
+                    .primitive_width()
+                    .is_some_and(|it| it <= size_of::<u128>()) =>
+        {
+            Subtraction::List
+        }
+        "min" | "max" if !state.data_type().is_nested() => Subtraction::Extreme,
+        _ => Subtraction::Unsupported,
+    })
+}
+
+fn is_zero(counts: &ArrayRef) -> BooleanArray {
+    BooleanArray::from_unary(counts.as_primitive::<Int64Type>(), |count| count == 0)
+}
+
+/// A NULL in `right` leaves the value of `left`.
+fn subtract_numbers(left: &ArrayRef, right: &ArrayRef) -> Result<ArrayRef> {
+    fn subtract_values<T: ArrowPrimitiveType>(
+        left: &PrimitiveArray<T>,
+        right: &ArrayRef,
+    ) -> ArrayRef {
+        let pairs = zip(left.values(), right.as_primitive::<T>());
+        let values = pairs.map(|(left, right)| left.sub_wrapping(right.unwrap_or_default()));
+        let values = PrimitiveArray::<T>::new(values.collect(), left.nulls().cloned());
+        Arc::new(values.with_data_type(left.data_type().clone()))
+    }
+    downcast_primitive_array!(
+        left => Ok(subtract_values(left, right)),
+        _ => Err(create_fallback_error("a state is not a number"))
+    )
+}
+
+/// Returns for each row of `groups` the row of `removed` that has its keys. Returns `None` unless
+/// each of `removed` matches exactly once: a merge may leave several rows for a key.
+fn match_keys(
+    groups: &RecordBatch,
+    removed: &RecordBatch,
+    key_count: usize,
+) -> Result<Option<UInt32Array>> {
+    if key_count == 0 {
+        let is_single = groups.num_rows() == 1 && removed.num_rows() == 1;
+        return Ok(is_single.then(|| vec![0].into()));
+    }
+    let [left, right] = encode_rows([groups, removed], key_count)?;
+    let by_key = FxHashMap::from_iter(right.iter().zip(0_u32..));
+    let indices = UInt32Array::from_iter(left.iter().map(|key| by_key.get(&key).copied()));
+    let is_bijective = indices.len() - indices.null_count() == removed.num_rows()
+        && indices.iter().flatten().all_unique();
+    Ok(is_bijective.then_some(indices))
+}
+
+/// Returns whether the sorted rows of `removed` all follow the sorted `top_rows`, without a tie.
+fn are_after_top_rows(
+    sort: &SortExec,
+    top_rows: &RecordBatch,
+    removed: &RecordBatch,
+) -> Result<bool> {
+    let Some(last_index) = top_rows.num_rows().checked_sub(1) else { return Ok(false) };
+    let [last, first] =
+        encode_sort_keys(sort, [&top_rows.slice(last_index, 1), &removed.slice(0, 1)])?;
+    Ok(last.row(0) < first.row(0))
+}
+
+/// Returns for the rows of both `batches` bytes that have the order of `sort`.
+pub(super) fn encode_sort_keys(sort: &SortExec, batches: [&RecordBatch; 2]) -> Result<[Rows; 2]> {
+    let [left, right] = batches.map(|batch| {
+        let columns = sort.expr().iter().map(|key| Ok(key.evaluate_to_sort_column(batch)?.values));
+        columns.collect::<Result<Vec<_>>>()
+    });
+    let (left, right) = (left?, right?);
+    let fields = zip(&left, sort.expr().iter())
+        .map(|(column, key)| SortField::new_with_options(column.data_type().clone(), key.options));
+    let converter = RowConverter::new(fields.collect())?;
+    Ok([converter.convert_columns(&left)?, converter.convert_columns(&right)?])
+}
+
+/// Removes the elements of each of `removed` from the same row of `lists`, as from a multiset. Returns
+/// `None` if that leaves nothing of a list whose group `has_rows`, since that would have to be NULL.
+fn subtract_lists(
+    lists: &ArrayRef,
+    removed: &ArrayRef,
+    has_rows: &BooleanArray,
+) -> Result<Option<ArrayRef>> {
+    fn remove_elements<T: ArrowPrimitiveType>(
+        elements: &PrimitiveArray<T>,
+        removed: &ArrayRef,
+        first_index: usize,
+        is_kept: &mut BooleanBufferBuilder,
+    ) {
+        let encode_value = |value: Option<T::Native>| {
+            value.map(|value| {
+                let mut bytes = [0; size_of::<u128>()];
+                bytes[..size_of_val(&value)].copy_from_slice(value.to_byte_slice());
+                u128::from_ne_bytes(bytes)
+            })
+        };
+        let mut counts = FxHashMap::<_, usize>::default();
+        removed
+            .as_primitive::<T>()
+            .iter()
+            .for_each(|it| *counts.entry(encode_value(it)).or_default() += 1);
+        for (index, value) in zip(first_index.., elements) {
+            if let Some(count) = counts.get_mut(&encode_value(value)).filter(|count| **count > 0) {
+                *count -= 1;
+                is_kept.set_bit(index, false);
+            }
+        }
+    }
+    let (lists, removed) = (lists.as_list::<i32>(), removed.as_list::<i32>());
+    let (field, offsets, elements, nulls) = lists.clone().into_parts();
+    let mut is_kept = BooleanBufferBuilder::new(elements.len());
+    is_kept.append_n(offsets[0] as usize, false);
+    is_kept.append_n((offsets[lists.len()] - offsets[0]) as usize, true);
+    let mut lengths = Vec::from_iter(offsets.lengths());
+    for (row, removed) in removed.iter().enumerate().filter_map(|(row, it)| Some((row, it?))) {
+        let (list, first_index) = (lists.value(row), offsets[row] as usize);
+        let list = list.as_ref();
+        downcast_primitive_array!(
+            list => remove_elements(list, &removed, first_index, &mut is_kept),
+            _ => return Ok(None)
+        );
+        lengths[row] = lengths[row].saturating_sub(removed.len());
+        if lengths[row] == 0 && has_rows.value(row) {
+            return Ok(None);
+        }
+    }
+    let is_kept = BooleanArray::from(is_kept.finish());
+    let elements = filter(&elements.slice(0, is_kept.len()), &is_kept)?;
+    if elements.len() != lengths.iter().sum::<usize>() {
+        return Ok(None);
+    }
+    Ok(Some(Arc::new(ListArray::try_new(
+        field,
+        OffsetBuffer::from_lengths(lengths),
+        elements,
+        nulls,
+    )?)))
+}
+
+/// Returns a plan that produces `batches`.
+pub(super) fn create_leaf(batches: Vec<RecordBatch>, schema: SchemaRef) -> PlanRef {
+    OperatorExec::create_plan(RowSource::Loaded(batches.into()), Vec::new(), schema)
+}
+
+/// Returns the rows of `plan`, or fails if the memory pool has no room for them.
+pub(super) async fn collect_rows(
+    plan: PlanRef,
+    context: &Arc<TaskContext>,
+) -> Result<Vec<RecordBatch>> {
+    let reservation = create_reservation("a stage's output", context.memory_pool());
+    let (schema, batches) = (plan.schema(), plan.execute(0, Arc::clone(context))?);
+    let batches = batches.map(move |batch| {
+        let batch = cast_batch(batch?, &schema)?;
+        reservation.try_grow(measure_batch(&batch))?;
+        Ok(batch)
+    });
+    yield_between_batches(batches.boxed()).try_collect().await
+}

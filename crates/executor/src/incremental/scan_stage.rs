@@ -1,0 +1,221 @@
+//! Keeps the output of a stage that reduces one scan, and updates it for the splits of each run.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use datafusion::common::Result;
+use metrics::counter;
+use rustc_hash::FxHashMap;
+use shoal_scan::{KeySet, RowMask, RowSetReader, Split, TableScanExec};
+
+use super::joined_tables::{JoinedRows, JoinedTables};
+use super::keyed_rows::KeyedRows;
+use super::outputs::StageOutputs;
+use super::reduction::Reduction;
+use super::row_sets::{
+    RowChanges, RowSets, count_rows, measure_row_sets, read_row_sets, select_splits,
+};
+
+/// The rows that are computed again when a subtraction fails.
+const MAX_PARTITION_ROW_COUNT: u64 = 1 << 20;
+/// The rows whose output is held before it is merged.
+const MAX_CHUNK_ROW_COUNT: u64 = 4 << 20;
+
+#[derive(Default)]
+pub(super) struct ScanState {
+    /// Each split belongs to one.
+    partitions: Vec<Partition>,
+    joined_rows: JoinedRows,
+}
+
+/// The stage's output for the rows of some splits.
+struct Partition {
+    row_sets: RowSets,
+    output: KeyedRows,
+}
+
+impl ScanState {
+    pub(super) fn list_outputs(&self) -> Vec<KeyedRows> {
+        self.partitions.iter().map(|partition| partition.output.clone()).collect()
+    }
+
+    pub(super) fn get_memory_bytes(&self) -> usize {
+        let row_sets = self.partitions.iter().map(|it| &it.row_sets).chain(&self.joined_rows.0);
+        row_sets.map(measure_row_sets).sum::<usize>()
+            + self.partitions.iter().map(|it| it.output.get_memory_bytes()).sum::<usize>()
+    }
+}
+
+/// One run of a stage.
+pub(super) struct ScanStage<'a> {
+    pub(super) outputs: &'a StageOutputs,
+    pub(super) reduction: &'a Reduction,
+    /// The last leaf of the reduction's plan.
+    pub(super) scan: &'a TableScanExec,
+    pub(super) reader: &'a RowSetReader,
+    pub(super) joins: JoinedTables<'a>,
+    /// If the plan must see all rows of a key together, as a window does, the key's column in `scan`.
+    pub(super) partition_key_index: Option<usize>,
+}
+
+/// How the joined tables have changed since the last run.
+struct JoinChanges {
+    earlier: JoinedRows,
+    later: JoinedRows,
+    /// See [`JoinedTables::find_changed_keys`].
+    keys: Vec<(usize, KeySet)>,
+}
+
+impl ScanStage<'_> {
+    /// Returns the state for `splits`, and adds the hashes of the groups that differ from those of
+    /// `earlier` to `changed`.
+    pub(super) async fn update_state(
+        &self,
+        ScanState { partitions: mut earlier, mut joined_rows }: ScanState,
+        splits: Vec<&Split>,
+        changed: &mut Vec<u64>,
+    ) -> Result<ScanState> {
+        let JoinedTables { scan_context, context, .. } = self.joins;
+        let mut splits = select_splits(scan_context, self.reader, self.scan, splits).await?;
+        let later = self.joins.read_rows(&mut joined_rows).await?;
+        // An error in the rows of the earlier run, such as an evicted file, only discards its output.
+        let keys = match earlier.is_empty() {
+            true => None,
+            false => self.joins.find_changed_keys(&joined_rows, &later).await.ok(),
+        };
+        let is_followed = keys.is_some();
+        let joins = JoinChanges { earlier: joined_rows, later, keys: keys.unwrap_or_default() };
+        let (mut uncovered, mut partitions) = (FxHashMap::from_iter(splits.clone()), Vec::new());
+        for mut partition in earlier.drain(..) {
+            let output = partition.output.clone();
+            if is_followed
+                && let Ok(true) =
+                    self.update_partition(&mut partition, &uncovered, &joins, changed).await
+            {
+                partition.row_sets.keys().for_each(|key| _ = uncovered.remove(key));
+                partitions.push(partition);
+            } else {
+                changed.extend(output.list_batches()?.iter().flat_map(|it| output.hash_keys(it)));
+            }
+        }
+
+        let (partition_limit, chunk_limit) = match self.reduction.is_invertible() {
+            _ if self.partition_key_index.is_some() => (u64::MAX, u64::MAX),
+            true => (u64::MAX, MAX_CHUNK_ROW_COUNT),
+            false => (MAX_PARTITION_ROW_COUNT, MAX_PARTITION_ROW_COUNT),
+        };
+        splits.retain(|(key, _)| uncovered.contains_key(key));
+        let mut splits = splits.into_iter().peekable();
+        while let Some(first) = splits.next() {
+            let (mut row_count, mut chunk) = (first.1.row_count, vec![first]);
+            while let Some(next) =
+                splits.next_if(|it| row_count.saturating_add(it.1.row_count) <= chunk_limit)
+            {
+                row_count += next.1.row_count;
+                chunk.push(next);
+            }
+            let has_room = |partition: &mut Partition| {
+                count_rows(&partition.row_sets).saturating_add(row_count) <= partition_limit
+            };
+            let mut partition = partitions.pop_if(has_room).unwrap_or_else(|| Partition {
+                row_sets: RowSets::new(),
+                output: self.reduction.create_rows(),
+            });
+            let row_sets = read_row_sets(scan_context, self.reader, chunk, &RowSets::new()).await?;
+            let added = row_sets.values().filter_map(|it| it.rows.confine_split(&it.split));
+            let added = self.reduce_splits(added.collect(), &joins.later).await?;
+            self.reduction
+                .update_rows(&mut partition.output, added, vec![], changed, context)
+                .await?;
+            partition.row_sets.extend(row_sets);
+            partitions.push(partition);
+        }
+        Ok(ScanState { partitions, joined_rows: joins.later })
+    }
+
+    /// Applies the changes to the splits of `partition`, and removes those that are not among
+    /// `splits`. Returns false if the partition is to be discarded instead.
+    async fn update_partition(
+        &self,
+        Partition { row_sets, output }: &mut Partition,
+        splits: &FxHashMap<u128, &Split>,
+        joins: &JoinChanges,
+        changed: &mut Vec<u64>,
+    ) -> Result<bool> {
+        let JoinedTables { scan_context, context, .. } = self.joins;
+        let (mut kept, mut retired_count) = (Vec::new(), 0_u64);
+        for (&key, rows) in row_sets.iter_mut() {
+            if let Some(&split) = splits.get(&key) {
+                kept.push((key, split));
+            } else {
+                retired_count = retired_count.saturating_add(rows.split.row_count);
+                Arc::make_mut(rows).split.is_retired = true;
+            }
+        }
+        if self.partition_key_index.is_some() {
+            kept = splits.iter().map(|(&key, &split)| (key, split)).collect();
+        }
+        if kept.is_empty() || retired_count > count_rows(row_sets) / 2 {
+            return Ok(false);
+        }
+        let later = read_row_sets(scan_context, self.reader, kept, row_sets).await?;
+        let mut affected = FxHashMap::<_, Vec<_>>::default();
+        for (column_index, keys) in &joins.keys {
+            for (&key, rows) in &later {
+                let rows = keys.find_rows(scan_context, self.scan, *column_index, rows).await?;
+                affected.entry(key).or_default().push(rows);
+            }
+        }
+        if let Some(key_index) = self.partition_key_index {
+            let RowChanges { added, removed } = RowChanges::between(row_sets, &later, &affected);
+            let splits = [added, removed].concat();
+            let row_count = count_masked_rows(&splits);
+            let keys = KeySet::read_keys(scan_context, self.scan, key_index, splits).await?;
+            // The rows whose key is NULL are not looked up.
+            if (keys.len() as u64) < row_count {
+                return Ok(false);
+            }
+            let keys = KeySet::new(keys);
+            for (&key, rows) in &later {
+                let rows = keys.find_rows(scan_context, self.scan, key_index, rows).await?;
+                affected.entry(key).or_default().push(rows);
+            }
+        }
+        let RowChanges { added, removed } = RowChanges::between(row_sets, &later, &affected);
+        *row_sets = later;
+        let removed = self.reduce_splits(removed, &joins.earlier).await?;
+        let added = self.reduce_splits(added, &joins.later).await?;
+        self.reduction.update_rows(output, added, removed, changed, context).await
+    }
+
+    async fn reduce_splits(
+        &self,
+        splits: Vec<Split>,
+        joined_rows: &JoinedRows,
+    ) -> Result<Vec<RecordBatch>> {
+        if splits.is_empty() {
+            return Ok(Vec::new());
+        }
+        counter!("shoal_incremental_rows_total").increment(count_masked_rows(&splits));
+        self.run_plan(splits, joined_rows).await
+    }
+
+    /// Returns the totals that an aggregate emits for no rows.
+    pub(super) async fn reduce_no_rows(&self, state: &ScanState) -> Result<Vec<RecordBatch>> {
+        self.run_plan(Vec::new(), &state.joined_rows).await
+    }
+
+    async fn run_plan(
+        &self,
+        splits: Vec<Split>,
+        joined_rows: &JoinedRows,
+    ) -> Result<Vec<RecordBatch>> {
+        let plan = Arc::clone(self.reduction.get_plan());
+        let plan = self.joins.assign_rows(plan, joined_rows, self.scan, &splits).await?;
+        self.outputs.run_plan(&plan, vec![Arc::new(self.scan.with_splits(splits))]).await
+    }
+}
+
+fn count_masked_rows(splits: &[Split]) -> u64 {
+    splits.iter().filter_map(|split| split.row_mask.as_deref()).map(RowMask::count_rows).sum()
+}

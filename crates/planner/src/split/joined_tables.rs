@@ -1,0 +1,134 @@
+//! Separates the joined tables of a decoded fragment from it, so that a refresh can follow their changes.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{JoinSide, Result, Statistics};
+use datafusion::physical_plan::empty::EmptyExec;
+use datafusion::physical_plan::joins::HashJoinExec;
+use shoal_scan::{RowSetReader, Split, TableScanExec, separate_row_sets};
+
+use super::columns::list_output_expressions;
+use super::distribution::get_column_index;
+use super::join::Join;
+use crate::PlanRef;
+use crate::analysis::{list_operators, list_scans};
+
+/// A table that is the build side of a join. A probe row depends only on its rows of the same key.
+pub struct JoinedTable {
+    /// The original scan.
+    pub scan: TableScanExec,
+    /// It reads the rows that pass the scan's deletes and time ranges.
+    pub reader: RowSetReader,
+    /// The build side without those. Its scan has no splits.
+    pub plan: PlanRef,
+    /// The index of an integer key among the columns of `scan`, and among those of `plan`.
+    pub key_indices: [usize; 2],
+    /// The earlier joined table that has the probe key. `None` stands for the tasks' scan.
+    pub probe_table: Option<usize>,
+    /// The probe key among the columns of that table's scan.
+    pub probe_key_index: usize,
+}
+
+impl JoinedTable {
+    /// Returns `plan`, which contains [`Self::plan`], with `splits` for this table.
+    pub fn assign_splits(&self, plan: PlanRef, splits: Vec<Split>) -> Result<PlanRef> {
+        let mut splits = Some(splits);
+        let replace_scan = |operator: PlanRef| {
+            let scan = operator.downcast_ref().filter(|scan| self.has_scan(scan));
+            let Some((scan, splits)) = scan.and_then(|scan| Some((scan, splits.take()?))) else {
+                return Ok(Transformed::no(operator));
+            };
+            let (predicate, schema) = (scan.get_predicate().cloned(), operator.schema());
+            let statistics = Statistics::new_unknown(&schema);
+            // A scan without splits would read those of the tasks.
+            Ok(Transformed::yes(match splits.is_empty() {
+                true => Arc::new(EmptyExec::new(schema)) as PlanRef,
+                false => Arc::new(TableScanExec::new(
+                    scan.get_spec().clone(),
+                    predicate,
+                    splits,
+                    statistics,
+                )),
+            }))
+        };
+        plan.transform_up(replace_scan).data()
+    }
+
+    fn has_scan(&self, scan: &TableScanExec) -> bool {
+        list_scans(&self.plan).any(|own| Arc::ptr_eq(own.get_spec(), scan.get_spec()))
+    }
+}
+
+/// Returns the tables that the last leaf of `fragment` is joined with by an integer key, lowest first,
+/// and the fragment with their [`JoinedTable::plan`]s. Other build sides stay as they are.
+pub fn separate_joined_tables(fragment: &PlanRef) -> Result<(PlanRef, Vec<JoinedTable>)> {
+    let mut children = Vec::from_iter(fragment.children().into_iter().cloned());
+    let Some(probe) = children.last_mut() else { return Ok((Arc::clone(fragment), Vec::new())) };
+    let mut tables;
+    (*probe, tables) = separate_joined_tables(probe)?;
+    if let Some(table) = find_joined_table(fragment, &children, &tables)? {
+        children[0] = Arc::clone(&table.plan);
+        tables.push(table);
+    }
+    let mut children = children.into_iter();
+    let replace_child = |_| Ok(Transformed::yes(children.next().expect("each child has a copy")));
+    Ok((Arc::clone(fragment).map_children(replace_child).data()?, tables))
+}
+
+/// `inputs` are those of `operator`, in which `lower_tables` have been separated.
+fn find_joined_table(
+    operator: &PlanRef,
+    inputs: &[PlanRef],
+    lower_tables: &[JoinedTable],
+) -> Result<Option<JoinedTable>> {
+    let trace_keys = || {
+        let join = operator.downcast_ref::<HashJoinExec>().filter(|join| !join.null_aware)?;
+        let (build_key, probe_key) = join.on().first()?;
+        let output_index = get_column_index(build_key)?;
+        let is_supported = !Join::from_plan(operator)?.matches_nulls()
+            && inputs[0].schema().field(output_index).data_type().is_signed_integer()
+            && list_operators(&inputs[0]).all(|it| it.children().len() < 2);
+        let build = trace_scan_column(&inputs[0], output_index).filter(|_| is_supported)?;
+        let (probe, probe_key_index) = trace_scan_column(&inputs[1], get_column_index(probe_key)?)?;
+        let probe_table = lower_tables.iter().position(|table| table.has_scan(probe));
+        let is_followed =
+            probe.get_splits().is_empty() && !(build.0.is_indexed() && probe_table.is_some());
+        is_followed.then_some((
+            build.0.clone(),
+            [build.1, output_index],
+            probe_table,
+            probe_key_index,
+        ))
+    };
+    let Some((scan, key_indices, probe_table, probe_key_index)) = trace_keys() else {
+        return Ok(None);
+    };
+    let remove_splits = |operator: PlanRef| {
+        Ok(match operator.is::<TableScanExec>() {
+            true => Transformed::yes(Arc::new(scan.with_splits(Vec::new())) as PlanRef),
+            false => Transformed::no(operator),
+        })
+    };
+    let (plan, reader) =
+        separate_row_sets(Arc::clone(&inputs[0]).transform_up(remove_splits).data()?)?;
+    Ok(Some(JoinedTable { scan, reader, plan, key_indices, probe_table, probe_key_index }))
+}
+
+/// Follows a column to its scan, through filters, projections and joins.
+pub fn trace_scan_column(plan: &PlanRef, column_index: usize) -> Option<(&TableScanExec, usize)> {
+    if let Some(scan) = plan.downcast_ref::<TableScanExec>() {
+        return Some((scan, column_index));
+    }
+    let (child_index, column) = match Join::from_plan(plan) {
+        None => (0, list_output_expressions(plan)?.swap_remove(column_index)),
+        Some(join) => match join.trace_columns(&[column_index])? {
+            (JoinSide::Right, mut columns) => (1, columns.remove(0)),
+            (side, mut columns) => match join.find_equal_keys(side, &columns) {
+                Some(mut keys) => (1, keys.remove(0)),
+                None => (0, columns.remove(0)),
+            },
+        },
+    };
+    trace_scan_column(plan.children()[child_index], get_column_index(&column)?)
+}

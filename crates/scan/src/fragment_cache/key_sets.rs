@@ -1,0 +1,136 @@
+//! Finds the rows of one table that have the keys of some rows of another.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use arrow::array::{AsArray, Int64Array};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Int64Type};
+use arrow::error::ArrowError;
+use datafusion::common::{DataFusionError, Result};
+use futures::TryStreamExt;
+use shoal_vector::{Code, CodedVector, Selection, Values, Vector, with_codes};
+
+use super::row_sets::read_mask;
+use super::units::find_footer;
+use crate::{ColumnRange, RowMask, RowSet, ScanContext, Segment, Split, TableScanExec};
+
+/// One row in this many that have another key needs a search.
+const FILTER_BITS_PER_KEY: usize = 256;
+const MAX_FILTER_BITS: usize = 32 << 20;
+
+/// Values of an integer column.
+pub struct KeySet {
+    sorted: Vec<i64>,
+    /// It has a bit for the lowest bits of each key.
+    filter: Vec<u64>,
+}
+
+impl KeySet {
+    /// Creates a set of `keys`, which may repeat.
+    pub fn new(mut keys: Vec<i64>) -> Self {
+        keys.sort_unstable();
+        keys.dedup();
+        let bit_count = (keys.len() * FILTER_BITS_PER_KEY).clamp(64, MAX_FILTER_BITS);
+        let mut filter = vec![0; bit_count.next_power_of_two() / 64];
+        for &key in &keys {
+            let index = (key as usize >> 6) & (filter.len() - 1);
+            filter[index] |= 1 << (key & 63);
+        }
+        Self { sorted: keys, filter }
+    }
+
+    /// Returns the values other than NULL in the masked rows of `splits`, of a column of `scan`.
+    pub async fn read_keys(
+        context: &Arc<ScanContext>,
+        scan: &TableScanExec,
+        column_index: usize,
+        splits: Vec<Split>,
+    ) -> Result<Vec<i64>> {
+        let scan = scan.scan_stored_rows(&[column_index], [], None)?.with_splits(splits);
+        let (mut segments, mut values) = (pin!(scan.read_segments(context.clone())), Vec::new());
+        while let Some(segment) = segments.try_next().await.map_err(wrap_error)? {
+            if !segment.selection.is_empty() {
+                let keys = segment.get_column(0)?.take_rows(&segment.selection.list_indices())?;
+                values.extend(decode_keys(&keys)?.iter().flatten());
+            }
+        }
+        Ok(values)
+    }
+
+    /// Returns those of `rows` that have one of the keys in a column of `scan`.
+    pub async fn find_rows(
+        &self,
+        context: &Arc<ScanContext>,
+        scan: &TableScanExec,
+        column_index: usize,
+        RowSet { split, rows, .. }: &RowSet,
+    ) -> Result<RowMask> {
+        // Unlike the footer's bounds, the manifest's may be wrong for a column that prunes no file.
+        let column =
+            ColumnRange { column_index, bounds: i128::MIN..=i128::MAX, is_only_use: false };
+        let footer = find_footer(context, scan.get_shared_scan(), split);
+        let bounds = footer.and_then(|(footer, it)| column.find_value_bounds(split, &footer, &it));
+        let has_keys = bounds
+            .is_none_or(|it| !self.list_keys(*it.start() as i64, *it.end() as i64).is_empty());
+        let Some(split) = has_keys.then(|| rows.confine_split(split)).flatten() else {
+            return Ok(RowMask::default());
+        };
+        let scan = scan.scan_stored_rows(&[column_index], [], None)?.with_splits(vec![split]);
+        read_mask(&scan, context, |segment| self.retain_rows(segment)).await.map_err(wrap_error)
+    }
+
+    fn list_keys(&self, min: i64, max: i64) -> &[i64] {
+        let keys = &self.sorted[self.sorted.partition_point(|&key| key < min)..];
+        &keys[..keys.partition_point(|&key| key <= max)]
+    }
+
+    fn retain_rows(&self, segment: &mut Segment) -> Result<(), ArrowError> {
+        let (vector, selection) = (segment.get_column(0)?.clone(), &mut segment.selection);
+        match vector.as_coded() {
+            Some(CodedVector { codes, max_code, values: Values::Integers { base }, .. }) => {
+                let keys = self.list_keys(base + 1, base.saturating_add_unsigned(*max_code));
+                with_codes!(codes, |codes| self.retain_keys(selection, keys, codes, |code| {
+                    base.wrapping_add_unsigned(code.widen())
+                }));
+            }
+            _ => {
+                let values = decode_keys(&vector)?;
+                selection.retain_values(&Vec::from_iter(&values), |value| value.is_some());
+                self.retain_keys(selection, &self.sorted, values.values(), |it| it);
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps the rows whose element of `values` decodes to one of `keys`, a part of this set.
+    fn retain_keys<T: Copy + Default>(
+        &self,
+        selection: &mut Selection,
+        keys: &[i64],
+        values: &[T],
+        decode_key: impl Fn(T) -> i64 + Copy,
+    ) {
+        let Some((&min, &max)) = keys.first().zip(keys.last()) else {
+            return selection.clear_rows();
+        };
+        let (filter, index_mask) = (&self.filter[..], self.filter.len() - 1);
+        let is_in_range = move |value| (min <= decode_key(value)) & (decode_key(value) <= max);
+        selection.retain_values(values, is_in_range);
+        selection.retain_values(values, move |value| {
+            let key = decode_key(value);
+            filter[(key as usize >> 6) & index_mask] >> (key & 63) & 1 == 1
+        });
+        if max.abs_diff(min) >= 64 * filter.len() as u64 {
+            selection.retain_values(values, |value| keys.binary_search(&decode_key(value)).is_ok());
+        }
+    }
+}
+
+fn decode_keys(vector: &Vector) -> Result<Int64Array, ArrowError> {
+    Ok(cast(&vector.to_array()?, &DataType::Int64)?.as_primitive::<Int64Type>().clone())
+}
+
+fn wrap_error(error: shoal_core::Error) -> DataFusionError {
+    DataFusionError::External(error.into())
+}

@@ -1,0 +1,72 @@
+//! Separates the time ranges of a scan, which move between refreshes, from its other conditions.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, TimeUnit};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::physical_expr::split_conjunction;
+use datafusion::physical_plan::ExecutionPlan;
+
+use super::RowSetReader;
+use crate::TableScanExec;
+use crate::cache::compute_hash;
+use crate::ranges::{declare_ranges, parse_column_range, remove_deletes, remove_ranges};
+
+/// The bound of a timestamp moves by less than this between two refreshes.
+const MAX_STEP_SECONDS: i128 = 300;
+
+/// Returns `fragment` without the deletes and the time ranges of its tasks' scan, and a reader of
+/// the rows that those select. The plan has the original's output for the splits that it masks.
+pub fn separate_row_sets(
+    fragment: Arc<dyn ExecutionPlan>,
+) -> Result<(Arc<dyn ExecutionPlan>, RowSetReader)> {
+    let mut reader = None;
+    declare_ranges(fragment.clone())?.apply(|operator| {
+        let scan = operator.downcast_ref::<TableScanExec>();
+        if let Some(scan) = scan.filter(|scan| scan.get_splits().is_empty()) {
+            let (schema, mut ranges) =
+                (scan.schema(), Vec::from_iter(&scan.get_shared_scan().ranges));
+            ranges.retain(|range| is_time(schema.field(range.column_index).data_type()));
+            reader = Some(RowSetReader::new(scan, &ranges)?);
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    let reader =
+        reader.ok_or_else(|| internal_datafusion_err!("the fragment has no tasks' scan"))?;
+    Ok((remove_deletes(remove_ranges(fragment, is_time)?)?, reader))
+}
+
+fn is_time(data_type: &DataType) -> bool {
+    find_max_step(data_type).is_some()
+}
+
+/// Returns how far a bound of `data_type` moves between two refreshes, if it is a date or a timestamp.
+fn find_max_step(data_type: &DataType) -> Option<i128> {
+    match data_type {
+        DataType::Date32 => Some(1),
+        DataType::Timestamp(TimeUnit::Microsecond, _) => Some(MAX_STEP_SECONDS * 1_000_000),
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => Some(MAX_STEP_SECONDS * 1_000_000_000),
+        _ => None,
+    }
+}
+
+impl TableScanExec {
+    /// Returns a hash of the table and of the predicate without its time ranges. Adds the bounds of
+    /// those to `time_bounds`, in units by which they move at most once between two refreshes.
+    pub fn hash_fixed_conditions(&self, time_bounds: &mut Vec<i64>) -> u128 {
+        let spec = self.get_spec();
+        let mut conjuncts =
+            Vec::from_iter(self.get_predicate().into_iter().flat_map(split_conjunction));
+        conjuncts.retain(|conjunct| {
+            let Some((index, range)) = parse_column_range(conjunct, spec) else { return true };
+            let Some(step) = find_max_step(spec.schema.field(index).data_type()) else {
+                return true;
+            };
+            let bounds = [range.start(), range.end()].map(|bound| i64::try_from(bound / step));
+            time_bounds.extend(bounds.into_iter().flatten());
+            false
+        });
+        compute_hash((&spec.table_name, conjuncts))
+    }
+}

@@ -1,0 +1,210 @@
+"""Recurring queries are answered from their state and the changed rows, and stay exact."""
+
+from collections.abc import Iterator
+from contextlib import ExitStack
+from datetime import timedelta
+from functools import partial
+from itertools import count
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from shoal_tpch import commit_deletes
+from support.dashboards import START_TIME, Dashboard, Lake, run_query
+from support.nodes import wait_until
+
+ANSWERS = 'shoal_incremental_queries_total{outcome="answered"}'
+COMPUTED_ROWS = "shoal_incremental_rows_total"
+UPDATED_CONSUMERS = "shoal_incremental_consumers_total"
+HOUR_COUNT = 150
+#: The first file has several row groups, of which the first has two segments.
+LARGE_ROW_COUNT, ROW_GROUP_LENGTH = 66_000, 40_000
+SMALL_ROW_COUNT, SMALL_FILE_COUNT = 40, 6
+ID_COUNT = LARGE_ROW_COUNT + SMALL_ROW_COUNT * SMALL_FILE_COUNT
+FACTS = "FROM db.facts WHERE {range}"
+PAYMENTS = "(SELECT id, paid FROM db.payments WHERE {range}) p"
+#: A change costs these only its own rows.
+INVERTIBLE_PANELS = [
+    f"SELECT count(*), sum(amount), avg(weight) {FACTS}",
+    f"SELECT date_trunc('hour', at), count(amount), sum(weight) {FACTS} AND kind < 3 GROUP BY 1",
+    f"SELECT id / 2, sum(amount) FILTER (WHERE kind > 0) {FACTS} AND id % 64 < 2 GROUP BY 1",
+    f"SELECT kind, amount % 3, sum(amount), count(*) {FACTS} GROUP BY ROLLUP (1, 2)",
+    f"SELECT id % 999, sum(id) {FACTS} GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20",
+    f"SELECT id % 5000, count(*) {FACTS} GROUP BY 1 HAVING sum(amount) > 7000",
+    f"SELECT date_trunc('hour', at), percentile_disc(0.5) WITHIN GROUP (ORDER BY amount) {FACTS}"
+    " GROUP BY 1",
+    f"SELECT label, count(*) FROM db.facts JOIN {PAYMENTS} USING (id)"
+    " JOIN db.regions r ON r.kind = paid WHERE {range} GROUP BY 1",
+    f"SELECT kind, count(DISTINCT id / 2), count(DISTINCT amount), count(*) {FACTS} GROUP BY 1",
+    "SELECT kind, count(*), max(at) FROM (SELECT kind, at, row_number() OVER"
+    f" (PARTITION BY id ORDER BY at DESC, kind) n {FACTS}) t WHERE n = 1 GROUP BY 1",
+    "SELECT label, sum(amount) FROM db.facts JOIN db.kinds USING (kind) WHERE {range} GROUP BY 1",
+    "SELECT label, count(*) FROM db.facts JOIN db.regions USING (kind) WHERE {range} GROUP BY 1",
+    f"SELECT kind, count(*), sum(paid) FROM db.facts JOIN {PAYMENTS} USING (id)"
+    " WHERE {range} GROUP BY 1",
+    f"SELECT paid % 5, count(*) FROM db.facts LEFT JOIN {PAYMENTS} USING (id)"
+    " WHERE {range} GROUP BY 1",
+    f"SELECT count(*) {FACTS} AND NOT EXISTS (SELECT FROM {PAYMENTS} WHERE p.id = facts.id)",
+]
+PANELS = [
+    *INVERTIBLE_PANELS,
+    f"SELECT kind, min(at), max(id), max(weight), min(amount) {FACTS} GROUP BY 1",
+    f"SELECT id, at, amount {FACTS} ORDER BY at, id, amount LIMIT 30",
+    f"SELECT id, amount {FACTS} ORDER BY amount DESC, id LIMIT 900",
+    "SELECT count(n), sum(n) FROM (SELECT lag(id) OVER (PARTITION BY amount ORDER BY at, id) n"
+    f" {FACTS}) t",
+    "SELECT label, count(*), sum(paid) FROM db.facts JOIN (SELECT id, paid, label FROM db.payments"
+    " JOIN db.kinds ON kind = id WHERE {range}) p USING (id) WHERE {range} GROUP BY 1",
+    f"SELECT n, count(*) FROM (SELECT count(amount) n {FACTS} GROUP BY id / 9) t GROUP BY 1",
+    f"SELECT kind, count(*) {FACTS} AND id % 50 IN"
+    f" (SELECT id % 50 {FACTS} GROUP BY 1 ORDER BY sum(amount), 1 LIMIT 3) GROUP BY 1",
+    f"SELECT k, a.n - b.n FROM (SELECT id % 3000 k, sum(amount) n {FACTS} GROUP BY 1) a FULL JOIN"
+    " (SELECT id % 2900 k, sum(paid) n FROM db.payments WHERE {range} GROUP BY 1) b USING (k)"
+    " ORDER BY 2, 1 LIMIT 25",
+    "SELECT count(*), sum(amount) FROM db.facts WHERE {range} AND at < '2000-01-01'",
+]
+
+
+class LargeLake(Lake):
+    """It has NULLs, floats and a second fact table. Appended rows repeat earlier IDs."""
+
+    def write_rows(self, path: str, ids: list[int], create_columns) -> str:
+        minutes = [self.random.randrange(HOUR_COUNT * 60) for _ in ids]
+        minutes = sorted(minutes) if len(ids) == LARGE_ROW_COUNT else minutes
+        columns = {"id": ids, "at": [START_TIME + timedelta(minutes=it) for it in minutes]}
+        file = self.directory / "db" / path
+        file.parent.mkdir(parents=True, exist_ok=True)
+        pq.write_table(pa.table(columns | create_columns(ids)), file, ROW_GROUP_LENGTH)
+        return file.as_uri()
+
+    def sample_values(self, ids: list[int], limit: int) -> list[int | None]:
+        values = self.random.choices(range(limit), k=len(ids))
+        return [None if value % 7 == 6 else value for value in values]
+
+    def write_facts(self, index: int, _hour: int = 0) -> str:
+        def create_columns(ids: list[int]) -> dict:
+            return {
+                "kind": self.sample_values(ids, 7),
+                "amount": self.sample_values(ids, 1000),
+                "weight": [it and it / 7 - 3.3 for it in self.sample_values(ids, 10**6)],
+            }
+
+        return self.write_rows(
+            f"facts/data/{index:04}.parquet", self.list_ids(index), create_columns
+        )
+
+    def write_payments(self, index: int) -> str:
+        path, ids = f"payments/data/{index:04}.parquet", self.list_ids(index)
+        return self.write_rows(path, ids, lambda ids: {"paid": self.sample_values(ids, 100)})
+
+    def list_ids(self, index: int) -> list[int]:
+        if index == 0:
+            return list(range(LARGE_ROW_COUNT))
+        return self.random.sample(range(ID_COUNT), SMALL_ROW_COUNT)
+
+    def create_facts(self) -> None:
+        indexes = range(SMALL_FILE_COUNT)
+        self.facts = self.recreate_table("facts", map(self.write_facts, indexes))
+        self.payments = self.recreate_table("payments", map(self.write_payments, indexes))
+        self.file_indexes = count(SMALL_FILE_COUNT)
+
+    def choose_file_url(self) -> str:
+        return (
+            f"{self.facts.location()}/data/{self.random.randrange(1, SMALL_FILE_COUNT):04}.parquet"
+        )
+
+    def delete_keys(self) -> None:
+        commit_deletes(self.facts, pa.table({"id": self.random.sample(range(ID_COUNT), 200)}), [1])
+
+    def upsert_payments(self) -> None:
+        ids = self.random.sample(range(ID_COUNT), 100)
+        commit_deletes(self.payments, pa.table({"id": ids}), [1])
+        self.payments.add_files([self.write_payments(next(self.file_indexes))])
+        self.publish_table(self.payments)
+
+    def relabel_region(self) -> None:
+        """Only payments have this kind."""
+        table = self.catalog.load_table(("db", "regions"))
+        commit_deletes(table, pa.table({"kind": [21]}), [1])
+        path = f"regions/data/{next(self.file_indexes)}-new.parquet"
+        table.add_files([self.write_file(path, {"kind": [21], "label": [path]})])
+        self.publish_table(table)
+
+    def roll_back_payments(self) -> None:
+        if parent_id := self.payments.current_snapshot().parent_snapshot_id:
+            self.payments.manage_snapshots().rollback_to_snapshot(parent_id).commit()
+            self.publish_table(self.payments)
+
+
+class Wallboard(Dashboard):
+    """The range moves by a minute or two, also backwards, as between viewers."""
+
+    minute = 20
+
+    def advance_range(self) -> str:
+        self.minute += self.random.choice([-1, 0, 1, 2])
+        start = START_TIME + timedelta(minutes=self.minute)
+        return f"at >= '{start}' AND at < '{start + timedelta(hours=HOUR_COUNT - 15)}'"
+
+    def apply_change(self, change) -> None:
+        change()
+        self.lake.publish_table(self.lake.facts)
+
+
+@pytest.fixture
+def start_wallboard(binary_directory, tmp_path, monkeypatch) -> Iterator[partial[Wallboard]]:
+    monkeypatch.delenv("SHOAL_TEST_SWITCH", raising=False)
+    with ExitStack() as stack:
+        yield partial(Wallboard, stack, binary_directory / "shoal", tmp_path, lake_type=LargeLake)
+
+
+@pytest.fixture
+def wallboard(start_wallboard) -> Wallboard:
+    switches = ["force-incremental", "no-query-sharing"]
+    return start_wallboard(*(f"--test-switch={switch}" for switch in switches))
+
+
+def list_row_changes(lake: LargeLake) -> list:
+    changes = [lake.append_late_rows, lake.delete_keys, lake.delete_positions, lake.rewrite_file]
+    return [*changes, lake.upsert_payments, lake.roll_back_payments, lake.relabel_region]
+
+
+def test_answers_equal_uncached_ones_through_a_random_sequence_of_changes(wallboard):
+    lake = wallboard.lake
+    changes = [*list_row_changes(lake), lake.change_dimensions, lake.swap_column_names]
+    changes += [lake.delete_keys, lake.roll_back, wallboard.replace_node]
+    wallboard.random.shuffle(changes)
+    wallboard.refresh_panels(PANELS)
+    assert wallboard.sum_metric(ANSWERS) == len(PANELS)
+    for change in [*changes, lake.create_facts, lake.replace_column]:
+        wallboard.apply_change(change)
+        wallboard.refresh_panels(PANELS)
+        literal = wallboard.random.randrange(3)
+        variant = PANELS[1].replace("kind < 3", f"kind < 3 AND amount / 400 <> {literal}")
+        wallboard.refresh_panels([variant.replace("'hour'", "'day'")], "Asia/Kolkata")
+
+
+def test_refresh_computes_only_the_changed_rows(wallboard):
+    wallboard.refresh_panels(INVERTIBLE_PANELS)
+    for change in list_row_changes(wallboard.lake):
+        wallboard.apply_change(change)
+    answer_count = wallboard.sum_metric(ANSWERS)
+    for panel in INVERTIBLE_PANELS:
+        assert 0 < wallboard.measure_refresh(panel, COMPUTED_ROWS) < LARGE_ROW_COUNT / 20, panel
+    assert wallboard.sum_metric(UPDATED_CONSUMERS) >= len(INVERTIBLE_PANELS) - 3
+    assert wallboard.sum_metric(ANSWERS) == answer_count + len(INVERTIBLE_PANELS)
+
+
+def test_recurring_query_becomes_incremental_and_reports_its_own_errors(start_wallboard):
+    wallboard = start_wallboard()
+    wallboard.advance_range = partial(next, (f"at >= '2026-03-01 00:00:{it}'" for it in count()))
+    panel = f"SELECT sum(1000 / (id + 1)) {FACTS}"
+    assert wallboard.measure_refresh(panel, ANSWERS) == 0
+    wait_until(lambda: wallboard.measure_refresh(panel, ANSWERS))
+
+    lake = wallboard.lake
+    lake.list_ids = lambda _: [-1] * SMALL_ROW_COUNT
+    wallboard.apply_change(lake.append_late_rows)
+    with pytest.raises(Exception, match="division by zero"):
+        run_query(wallboard.nodes[0][0], panel.format(range=wallboard.advance_range()))
