@@ -356,6 +356,7 @@ impl TableVersions {
             let feature = "a metadata table of a Parquet directory";
             return Err(create_unsupported_error(&self.name, feature));
         };
+        let metadata = Arc::clone(manifests.complete_metadata(&metadata).await?);
         Ok(Arc::new(MetadataTable::open(self.name, kind, metadata, version, manifests).await?))
     }
 }

@@ -452,3 +452,24 @@ def test_table_that_is_registered_again_at_the_same_metadata_url_is_noticed(get_
         lake.server.writer.register_table((namespace, "t"), url)
         assert lake.list_ids(f"{namespace}.t") == [value]
         lake.server.writer.drop_table((namespace, "t"))
+
+
+def test_rest_history_is_loaded_on_demand_and_from_the_pinned_version(get_lake, namespace):
+    lake = get_lake("vending_rest")
+    table, name = lake.create_table(namespace, "history", 1, 2), f"{namespace}.history"
+    count_sql = f'SELECT count(*) FROM {namespace}."history$snapshots"'
+    dsn = f"postgresql://analyst@{lake.nodes[0]['pg']}/shoal"
+    with psycopg.connect(dsn, autocommit=True) as connection:
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        assert connection.execute(f"SELECT count(*) FROM {name}").fetchall() == [(2,)]
+        lake.append_ids(table, 3)
+        assert lake.list_ids(name) == [1, 2, 3]
+        assert lake.server.rest_server.history_counts["history"] == 0
+
+        assert connection.execute(count_sql).fetchall() == [(2,)]
+    assert lake.run_query(count_sql) == [(3,)]
+    first = table.snapshots()[0]
+    time = f"to_timestamp({first.timestamp_ms} / 1000.0) + interval '500 microseconds'"
+    assert lake.list_ids(f"{name} FOR VERSION AS OF {first.snapshot_id}") == [1]
+    assert lake.list_ids(f"{name} FOR TIMESTAMP AS OF {time}") == [1]
+    assert lake.server.rest_server.history_counts["history"] == 2

@@ -51,6 +51,8 @@ class RestServer:
         self.views: dict[tuple[str, str], dict] = {}
         self.status_counts: Counter[int] = Counter()
         self.vend_counts: Counter[str] = Counter()
+        #: The responses that had all snapshots, by table name.
+        self.history_counts: Counter[str] = Counter()
         self._catalog, self._minio = catalog, minio
         self._sts = minio.create_client("sts")
 
@@ -141,6 +143,11 @@ class RestServer:
         table = self._catalog.load_table((*_split_levels(namespace), name))
         metadata = json.loads(table.metadata.model_dump_json())
         document = {"metadata-location": table.metadata_location, "metadata": metadata}
+        if request.args.get("snapshots") == "refs":
+            ids = {ref.snapshot_id for ref in table.refs().values()}
+            metadata["snapshots"] = [it for it in metadata["snapshots"] if it["snapshot-id"] in ids]
+        else:
+            self.history_counts[name] += 1
         if request.headers.get("X-Iceberg-Access-Delegation") == "vended-credentials":
             self.vend_counts[name] += 1
             if self.vending_error_status:

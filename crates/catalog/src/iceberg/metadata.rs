@@ -15,6 +15,7 @@ use shoal_core::{Error, ErrorKind, Result, TableVersion};
 use shoal_scan::{MappedField, contains_field_id};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
+use super::history::OmittedHistory;
 use super::name_mapping::find_mapping_conflict;
 use super::partition::{PartitionField, PartitionSpec};
 use super::schema::{ColumnTypes, IcebergSchema, TableSchema, convert_schemas};
@@ -124,15 +125,17 @@ pub(crate) struct TableMetadata {
     pub(super) current_schema_id: i32,
     pub(super) partition_specs: Vec<PartitionSpec>,
     pub(super) current_snapshot_id: Option<i64>,
+    /// With `omitted_history`, only those of `refs`.
     pub(super) snapshots: FxHashMap<i64, Box<Snapshot>>,
+    pub(super) omitted_history: Option<OmittedHistory>,
     pub(super) snapshot_log: Vec<SnapshotLogEntry>,
     pub(super) metadata_log: Vec<MetadataLogEntry>,
     pub(super) last_sequence_number: i64,
     pub last_updated_ms: i64,
     pub(super) refs: BTreeMap<String, SnapshotRef>,
     /// The file's content, compressed with zstd, for the fields that only metadata tables show.
-    content: Box<[u8]>,
-    /// The hash of `content`.
+    pub(super) content: Box<[u8]>,
+    /// Identifies the version.
     pub(super) content_digest: u128,
     pub name_mapping: Vec<MappedField>,
     /// See [`shoal_scan::ScanSpec::name_mapping_conflict`].
@@ -200,6 +203,7 @@ impl TableMetadata {
             content_digest: xxh3_128(&content),
             content: content.into_boxed_slice(),
             snapshots: snapshots.map(|snapshot| (snapshot.snapshot_id, snapshot)).collect(),
+            omitted_history: None,
             snapshot_log: document.snapshot_log.unwrap_or_default(),
             metadata_log: document.metadata_log.unwrap_or_default(),
             last_sequence_number: document.last_sequence_number.unwrap_or_default(),
@@ -253,7 +257,12 @@ impl TableMetadata {
     /// Returns an estimate. A compressed file is small beside its snapshots.
     pub(crate) fn get_memory_bytes(&self) -> usize {
         const SNAPSHOT_BYTES: usize = 2 * size_of::<Snapshot>();
-        self.content.len() + self.snapshots.len() * SNAPSHOT_BYTES
+        let complete = self.omitted_history.as_ref().and_then(|it| it.complete.get());
+        let history_bytes = complete.map_or(0, |it| it.get_memory_bytes());
+        self.content.len()
+            + self.snapshots.len() * SNAPSHOT_BYTES
+            + size_of_val(&*self.snapshot_log)
+            + history_bytes
     }
 
     pub(crate) fn has_snapshot(&self, snapshot_id: i64) -> bool {

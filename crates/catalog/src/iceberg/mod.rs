@@ -7,6 +7,7 @@ mod container;
 mod defaults;
 mod delete_entry;
 mod delete_index;
+mod history;
 mod manifest;
 mod manifest_list;
 mod metadata;
@@ -21,8 +22,9 @@ mod summary;
 mod truncation;
 mod view;
 
+pub(crate) use self::history::HistorySource;
+pub(crate) use self::manifest::Manifest;
 pub(crate) use cache::ManifestCache;
-pub(crate) use manifest::Manifest;
 pub(crate) use manifest_list::{ManifestFile, ManifestList};
 pub(crate) use metadata::{CurrentState, Snapshot, TableMetadata, parse_document};
 pub(crate) use metadata_tables::MetadataTable;

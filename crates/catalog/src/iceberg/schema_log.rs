@@ -34,6 +34,7 @@ impl ManifestCache {
         let Some(millis) = millis else {
             return Ok(metadata.schemas.values().map(|it| it.query_schema.clone()).collect());
         };
+        let metadata = self.complete_metadata(metadata).await?;
         // This answer is not cached, because a commit in progress may change it.
         let ids = if metadata.last_updated_ms <= millis {
             Arc::new(SchemaIds(vec![metadata.current_schema_id]))

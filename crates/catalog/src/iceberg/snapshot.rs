@@ -54,6 +54,11 @@ impl PinnedSnapshot {
         cache: Arc<ManifestCache>,
     ) -> Result<Self> {
         cache.evict_suspect_manifests();
+        let metadata = match version {
+            TableVersion::Current => metadata,
+            TableVersion::Named(name) if metadata.refs.contains_key(name) => metadata,
+            _ => Arc::clone(cache.complete_metadata(&metadata).await?),
+        };
         let version = &cache.resolve_time(&metadata, version).await?;
         let schema = metadata.select_schema(version)?.clone();
         let snapshot = match metadata.select_snapshot(version)? {

@@ -85,6 +85,7 @@ impl ManifestCache {
         metadata: &Arc<TableMetadata>,
         snapshot: &Snapshot,
     ) -> Result<Option<ParentCounts>> {
+        let metadata = self.complete_metadata(metadata).await?;
         if snapshot.sequence_number == Some(1) && metadata.find_parent(snapshot).is_none() {
             return Ok(Some((ContentCounts::ZERO, ContentCounts::ZERO)));
         }

@@ -1,6 +1,7 @@
 //! Catalogs that are services: each maps a table's name to its current metadata file.
 
 mod glue;
+mod history;
 mod http;
 mod rest;
 mod retries;
@@ -17,6 +18,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use xxhash_rust::xxh3::xxh3_128;
 
 pub(crate) use self::glue::GlueCatalog;
+use self::history::CatalogHistory;
 pub(crate) use self::rest::RestCatalog;
 use self::retries::RetryPolicy;
 pub(crate) use self::sql::SqlCatalog;
@@ -57,6 +59,8 @@ pub(crate) trait Metastore: Send + Sync {
 /// The previous answer for the same name.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct PreviousLookup<'a> {
+    /// Whether the answer may lack the snapshots that no branch or tag names.
+    may_omit_history: bool,
     is_view: bool,
     e_tag: Option<&'a str>,
     /// The size of the metadata in the response, or 0.
@@ -75,6 +79,8 @@ pub(crate) enum Lookup {
         kind: ObjectKind,
         url: String,
         json: Bytes,
+        /// Identifies the version, if the history may be omitted.
+        partial_digest: Option<u128>,
         e_tag: Option<String>,
         /// Limits the memory of large responses. It is held until `json` is parsed.
         permit: Option<OwnedSemaphorePermit>,
@@ -152,24 +158,24 @@ impl MetastoreBackend {
         known: Option<Version>,
     ) -> Result<Option<Version>> {
         metrics::counter!("shoal_catalog_lookups_total").increment(1);
-        let previous =
-            known.as_ref().map_or_else(PreviousLookup::default, |known| PreviousLookup {
-                is_view: matches!(known.state, TableState::View(_)),
-                e_tag: known.e_tag.as_deref(),
-                content_size: known.content_size,
-            });
-        let (kind, url, json, e_tag, _response_permit) =
+        let previous = PreviousLookup {
+            may_omit_history: true,
+            is_view: matches!(known, Some(Version { state: TableState::View(_), .. })),
+            e_tag: known.as_ref().and_then(|it| it.e_tag.as_deref()),
+            content_size: known.as_ref().map_or(0, |it| it.content_size),
+        };
+        let (kind, url, json, partial_digest, e_tag, _response_permit) =
             match self.metastore.look_up_object(namespace, name, previous).await? {
                 Lookup::Absent => return Ok(None),
                 Lookup::Unchanged => return Ok(known),
-                Lookup::Location(kind, url) => (kind, url, None, None, None),
-                Lookup::Content { kind, url, json, e_tag, permit } => {
-                    (kind, url, Some(json), e_tag, permit)
+                Lookup::Location(kind, url) => (kind, url, None, None, None, None),
+                Lookup::Content { kind, url, json, partial_digest, e_tag, permit } => {
+                    (kind, url, Some(json), partial_digest, e_tag, permit)
                 }
             };
         let table_name: Arc<str> = format!("{namespace}.{name}").into();
         let digest = match &json {
-            Some(json) => xxh3_128(json),
+            Some(json) => partial_digest.unwrap_or_else(|| xxh3_128(json)),
             None => self.identify_file(&url).await?,
         };
         if let Some(known) = known.filter(|known| known.digest == digest) {
@@ -185,10 +191,16 @@ impl MetastoreBackend {
             }
         };
         let max_bytes = self.storage.get_max_metadata_bytes();
+        let metastore = Arc::clone(&self.metastore);
+        let history = CatalogHistory { metastore, namespace: namespace.into(), name: name.into() };
         let parse = move |json: Bytes| match kind {
-            ObjectKind::Table => Ok(TableState::Iceberg(
-                TableMetadata::parse(&url, json, max_bytes)?.with_table_name(table_name).into(),
-            )),
+            ObjectKind::Table => {
+                let mut metadata = TableMetadata::parse(&url, json, max_bytes)?;
+                if let Some(digest) = partial_digest {
+                    metadata = metadata.with_history(history, digest);
+                }
+                Ok(TableState::Iceberg(metadata.with_table_name(table_name).into()))
+            }
             ObjectKind::View => Ok(TableState::View(parse_view(&url, &json, max_bytes)?.into())),
         };
         let mut state = self.budget.decode_bytes(reservation, json, parse).await?;

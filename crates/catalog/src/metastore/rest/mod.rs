@@ -6,6 +6,8 @@ mod credentials;
 mod oauth;
 mod restrictions;
 
+use std::collections::BTreeMap;
+use std::hash::Hash;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -19,6 +21,7 @@ use shoal_core::{ErrorKind, Result};
 use shoal_storage::{CredentialVendor, Storage, VendedCredentials};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use xxhash_rust::xxh3::Xxh3Default;
 
 use self::client::{RestClient, take_headers};
 use self::credentials::{merge_catalog_properties, parse_credentials};
@@ -41,6 +44,9 @@ const LARGE_RESPONSE_PERMIT_COUNT: usize = 2 * SMALL_RESPONSE_DIVISOR;
 
 /// A response is expected to exceed the previous metadata by at most its size divided by this.
 const RESPONSE_GROWTH_DIVISOR: usize = 8;
+
+/// Asks for only the snapshots that a branch or a tag names.
+const OMIT_HISTORY: &[(&str, &str)] = &[("snapshots", "refs")];
 
 const OPTION_KEYS: [&str; 12] = [
     "storage_credentials",
@@ -142,7 +148,8 @@ impl RestCatalog {
         previous: PreviousLookup<'_>,
     ) -> Result<(Option<OwnedSemaphorePermit>, Option<Response>)> {
         let condition = previous.e_tag.map(|e_tag| (IF_NONE_MATCH.as_str(), e_tag));
-        let client = &self.client;
+        let (client, query) =
+            (&self.client, if previous.may_omit_history { OMIT_HISTORY } else { &[] });
         let permit_bytes = client.max_response_bytes.div_ceil(SMALL_RESPONSE_DIVISOR).max(1);
         let expected_size = previous.content_size + previous.content_size / RESPONSE_GROWTH_DIVISOR;
         let expected_count = expected_size.div_ceil(permit_bytes).clamp(1, SMALL_RESPONSE_DIVISOR);
@@ -158,7 +165,7 @@ impl RestCatalog {
             };
             let max_bytes =
                 permit_bytes.saturating_mul(permit_count).min(client.max_response_bytes);
-            match client.get_limited_resource(policy, path, &[], condition, max_bytes).await {
+            match client.get_limited_resource(policy, path, query, condition, max_bytes).await {
                 // The request is repeated, because waiting for more permits could exceed its timeout.
                 Err(error)
                     if error.kind == ErrorKind::LimitExceeded
@@ -181,7 +188,6 @@ impl RestCatalog {
         name: &str,
         previous: PreviousLookup<'_>,
     ) -> Result<Lookup> {
-        // Time travel and the check of a manifest list need the snapshots that no ref names.
         let path = ["namespaces", &encode_namespace(namespace), "tables", name];
         let (permit, Some(response)) = self.fetch_table(&path, previous).await? else {
             return Ok(Lookup::Absent);
@@ -191,9 +197,11 @@ impl RestCatalog {
         }
         let table_name = format!("{namespace}.{name}");
         let planning_mode = self.get_planning_mode().await?;
+        let may_omit_history = previous.may_omit_history;
         run_decoder(&Handle::current(), move || {
             response.parse_body::<Restrictions>()?.check_table(&table_name, planning_mode)?;
-            extract_metadata(&response, ObjectKind::Table, response.e_tag.clone(), permit)
+            let e_tag = response.e_tag.clone();
+            extract_metadata(&response, ObjectKind::Table, may_omit_history, e_tag, permit)
         })
         .await
     }
@@ -202,7 +210,7 @@ impl RestCatalog {
         let path = ["namespaces", &encode_namespace(namespace), "views", name];
         let request = self.client.get_resource(&self.client.lookup_policy, &path, &[], None);
         match self.request_views(request).await? {
-            Some(response) => extract_metadata(&response, ObjectKind::View, None, None),
+            Some(response) => extract_metadata(&response, ObjectKind::View, false, None, None),
             None => Ok(Lookup::Absent),
         }
     }
@@ -322,7 +330,7 @@ impl Metastore for RestCatalog {
 impl CredentialVendor for RestCatalog {
     async fn vend_credentials(&self, table_name: &str) -> Result<VendedCredentials> {
         let delegation = Some(("X-Iceberg-Access-Delegation", "vended-credentials"));
-        let (policy, query) = (&self.client.default_policy, &[("snapshots", "refs")]);
+        let (policy, query) = (&self.client.default_policy, OMIT_HISTORY);
         // Both parts of the name may have dots, though a table's seldom does.
         for (index, _) in table_name.rmatch_indices('.') {
             let (namespace, name) = (&table_name[..index], &table_name[index + 1..]);
@@ -352,6 +360,7 @@ impl CredentialVendor for RestCatalog {
 fn extract_metadata(
     response: &Response,
     kind: ObjectKind,
+    may_omit_history: bool,
     e_tag: Option<String>,
     permit: Option<OwnedSemaphorePermit>,
 ) -> Result<Lookup> {
@@ -368,9 +377,20 @@ fn extract_metadata(
         kind,
         url,
         json: response.body.slice_ref(metadata.get().as_bytes()),
+        partial_digest: may_omit_history.then(|| hash_partial_metadata(metadata)).flatten(),
         e_tag,
         permit,
     })
+}
+
+/// Iceberg's Java library omits the history by building new metadata, which has the time of the
+/// request. So the hash leaves that time out.
+fn hash_partial_metadata(metadata: &RawValue) -> Option<u128> {
+    let mut fields: BTreeMap<String, &RawValue> = serde_json::from_str(metadata.get()).ok()?;
+    fields.remove("last-updated-ms");
+    let mut hasher = Xxh3Default::new();
+    fields.iter().for_each(|(name, value)| (name, value.get()).hash(&mut hasher));
+    Some(hasher.digest128())
 }
 
 fn encode_namespace(namespace: &str) -> String {
