@@ -45,8 +45,6 @@ pub(crate) struct Policy {
     class: WorkloadClass,
     /// The nodes among which tasks are placed.
     pub(crate) group: Group,
-    /// The zone whose nodes scan for a cheap dashboard query.
-    scan_zone: Option<u64>,
     slowdowns: Slowdowns,
     stages: Vec<StagePolicy>,
     /// The nodes that get no tasks of this query, because they lack a resource for them.
@@ -97,7 +95,6 @@ impl Policy {
         Self {
             class,
             group,
-            scan_zone: placement::choose_scan_zone(context, graph, class, group),
             slowdowns: context.loads.compare_nodes(compared),
             stages: stages.collect(),
             exhausted_workers: BTreeSet::new(),

@@ -12,7 +12,7 @@ use super::{MIN_BATCH_TIME, NODES_PER_COLD_NODE, Policy};
 use crate::context::Context;
 use crate::costs::{list_scan_tasks, measure_task};
 use crate::lease_table::{Lease, LeaseTable};
-use crate::peers::{Group, count_threads, find_highest};
+use crate::peers::{Group, find_highest};
 use crate::{Mechanism, Peer};
 
 /// A stage of buckets gets one more node for each this much of compute time.
@@ -28,9 +28,6 @@ const MAX_DASHBOARD_TASKS_PER_THREAD: u64 = 32;
 /// A node that drives many queries has more than its share of the clients, so it sends each further
 /// this many to another group.
 const QUERIES_PER_GROUP: usize = 8;
-
-/// Cheap queries stay in a zone that has one node in this many or more, since it caches all their data.
-const MAX_ZONE_COPY_COUNT: usize = 4;
 
 /// A smaller difference between two backlogs moves no task unless it is hot: a query overtakes a part
 /// of any backlog, and stealing evens out the rest.
@@ -100,14 +97,8 @@ impl Policy {
                     let is_balanced = context.options.is_enabled(Mechanism::Balancing);
                     let mut replica_table = context.peers.get_replica_table(self.group);
                     let members = context.peers.get_members(self.group);
-                    let mut replicas = match self.scan_zone {
-                        Some(zone) => {
-                            ScanReplicas::in_zone(members, &mut replica_table, scan_tasks, zone)
-                        }
-                        None => {
-                            ScanReplicas::new(members, &mut replica_table, scan_tasks, is_balanced)
-                        }
-                    };
+                    let mut replicas =
+                        ScanReplicas::new(members, &mut replica_table, scan_tasks, is_balanced);
                     if is_balanced && self.class == WorkloadClass::Dashboard {
                         replicas.spread_hot_tasks(&mut replica_table, scan_tasks, |node_id| {
                             let backlog =
@@ -349,26 +340,6 @@ impl Policy {
         };
         buckets.iter().map(choose_node).collect()
     }
-}
-
-/// Returns this node's zone for a dashboard query that has less than one batch for each thread of
-/// `group`. The fixed costs at each node are then a large part of its cost.
-pub(super) fn choose_scan_zone(
-    context: &Context,
-    graph: &QueryGraph,
-    class: WorkloadClass,
-    group: Group,
-) -> Option<u64> {
-    let (zone, members) = (context.peers.get_local().zone?, context.peers.get_members(group));
-    let local_count = members.iter().filter(|peer| peer.zone == Some(zone)).count();
-    let (work, max_seconds) =
-        (graph.into(), MIN_BATCH_TIME.as_secs_f64() * count_threads(members) as f64);
-    let is_local = class == WorkloadClass::Dashboard
-        && context.options.is_enabled(Mechanism::Grouping)
-        && (members.len().div_ceil(MAX_ZONE_COPY_COUNT)..members.len()).contains(&local_count)
-        && context.costs.is_query_known(work)
-        && context.costs.estimate_query_seconds(work) < max_seconds;
-    is_local.then_some(zone)
 }
 
 /// Returns the nodes that will scan for a query.

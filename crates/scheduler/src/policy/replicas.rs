@@ -118,29 +118,6 @@ impl ScanReplicas {
         Self { pairs, ..replicas }
     }
 
-    /// Makes the top member of `zone` by rendezvous hash the first replica of each task. That is one of
-    /// its usual replicas if either is in `zone`. The second replica is then in another zone.
-    pub(super) fn in_zone(
-        members: &[Peer],
-        table: &mut ReplicaTable,
-        tasks: &[ScanTask],
-        zone: u64,
-    ) -> Self {
-        let is_in_zone = |&index: &usize| members[index].zone == Some(zone);
-        let find_pair = |task: &ScanTask| match table.find_pair(members, task.locality_key) {
-            [first, second] if is_in_zone(&first) => [first, second],
-            [first, second] if is_in_zone(&second) => [second, first],
-            [first, second] => {
-                let key = derive_slot_key(task.locality_key);
-                let candidates = (0..members.len()).filter(is_in_zone);
-                let top = candidates.max_by_key(|&index| compute_score(&members[index], key));
-                top.map_or([first, second], |top| [top, first])
-            }
-        };
-        let pairs = tasks.iter().map(find_pair).collect();
-        Self { members: members.to_vec(), pairs, ..Self::default() }
-    }
-
     /// A hot task has more replicas, which are the next by rendezvous hash. The one with the least
     /// `rank_node` becomes its second replica in this query, if that is less than its first replica's.
     pub(super) fn spread_hot_tasks<Rank: Ord>(
@@ -319,21 +296,6 @@ mod tests {
                 assert_ne!(first.id, second.id);
                 assert_eq!(first.zone == second.zone, zone_count == 1);
             }
-        }
-    }
-
-    #[test]
-    fn zone_has_one_replica_of_each_task_and_adds_only_a_third() {
-        let create_member = |index| Peer { zone: Some(index % 3), ..create_peer(index) };
-        let members: Vec<_> = (0..12).map(create_member).collect();
-        let (table, tasks) = (&mut ReplicaTable::default(), create_tasks(0..200));
-        let usual = ScanReplicas::new(&members, table, &tasks, true);
-        let local = [0, 1, 2].map(|zone| ScanReplicas::in_zone(&members, table, &tasks, zone));
-        for task in 0..200 {
-            let firsts = local.each_ref().map(|it| it.get_pair(task)[0]);
-            assert_eq!(firsts.map(|id| id.0 % 3), [0, 1, 2]);
-            let mut others = local.iter().chain([&usual]).flat_map(|it| it.get_pair(task));
-            assert!(others.all(|id| firsts.contains(&id)));
         }
     }
 
