@@ -29,7 +29,7 @@ const MIN_SPACIOUS_BYTES: u64 = 1 << 30;
 const SPACIOUS_BYTES_PER_THREAD: u64 = 256 << 20;
 /// A smaller node has no room for the partly used pages of 512 KiB that a shrunken cache leaves.
 const MIN_MEDIUM_PAGE_LIMIT_BYTES: u64 = 1280 << 20;
-/// The share of the limit above which memory is reclaimed every [`MAX_INTERVAL`].
+/// The share of the limit above which memory is reclaimed at intervals.
 const HIGH_PERCENT: u64 = 75;
 /// The share above which it is reclaimed at once. It is less on a small node.
 const URGENT_PERCENT: u64 = 84;
@@ -60,8 +60,12 @@ const REDUCED_LOAD_DIVISOR: u64 = 8;
 /// Decides how soon the next measurement is due: page faults allow a thread no faster growth.
 const MAX_GROWTH_BYTES_PER_MILLISECOND: u64 = 4 << 20;
 const MIN_INTERVAL: Duration = Duration::from_millis(4);
-/// Also the interval at which a cache that has given way may grow again.
+/// Also the least interval at which a cache that has given way may grow again.
 const MAX_INTERVAL: Duration = Duration::from_secs(1);
+/// A large heap takes long to trim, so while memory is not short, reclaiming gets one part in this many
+/// of the time.
+const RECLAIM_TIME_DIVISOR: u32 = 100;
+const MAX_ROUTINE_INTERVAL: Duration = Duration::from_secs(10);
 
 static IS_MEMORY_SHORT: AtomicBool = AtomicBool::new(false);
 
@@ -134,7 +138,7 @@ impl MemoryGuard {
             .clamp(high_bytes / 10 * 9, self.get_share(TARGET_PERCENT));
         let urgent_bytes = (limit_bytes.saturating_sub(3 * MIN_HEADROOM_BYTES / 2))
             .clamp(high_bytes, self.get_share(URGENT_PERCENT));
-        let mut threshold_bytes = urgent_bytes;
+        let (mut threshold_bytes, mut routine_interval) = (urgent_bytes, MAX_INTERVAL);
         let min_cache_bytes = max_cache_bytes.min(self.cache_share_bytes) / 100 * MIN_CACHE_PERCENT;
         let (mut cache_bytes, mut reclaimed_at) = (max_cache_bytes, Instant::now());
         loop {
@@ -151,14 +155,16 @@ impl MemoryGuard {
                 release_free_memory();
             }
             let mut demand_bytes = read_resident_bytes()? + measure_running_overflow(&executor);
-            let is_due = demand_bytes > high_bytes
-                || cache_bytes < max_cache_bytes
-                || is_memory_short()
-                || get_min_pending_bytes().is_some();
-            if demand_bytes > threshold_bytes || is_due && reclaimed_at.elapsed() >= MAX_INTERVAL {
+            let is_pressed = is_memory_short() || get_min_pending_bytes().is_some();
+            let is_due = is_pressed || demand_bytes > high_bytes || cache_bytes < max_cache_bytes;
+            let interval = if is_pressed { MAX_INTERVAL } else { routine_interval };
+            if demand_bytes > threshold_bytes || is_due && reclaimed_at.elapsed() >= interval {
                 // What a query frees from now on may still be in the resident size below.
                 let ending_bytes = measure_ending_queries(&executor);
+                let started_at = Instant::now();
                 release_free_memory();
+                routine_interval = (RECLAIM_TIME_DIVISOR * started_at.elapsed())
+                    .clamp(MAX_INTERVAL, MAX_ROUTINE_INTERVAL);
                 let (resident_bytes, cached_bytes) =
                     (read_resident_bytes()?, scan.get_cached_bytes());
                 // Retained free pages and borrowed memory are no reason to give up the faster heap.
