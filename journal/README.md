@@ -9,6 +9,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Tables whose files do not settle their meaning](ambiguous-tables.md)
 - [Backlogs and hot data](backlogs-and-hot-data.md)
 - [One binder instead of markers around `SqlToRel`](binder.md)
+- [Second copies in a full cache](cache-capacity.md)
 - [Shortening the catalog check](catalog-check.md)
 - [Catalogs and vended credentials](catalogs.md)
 - [The claim protocol](claim-protocol.md)
@@ -48,9 +49,11 @@ Each file records one design decision: the problem, the options with their numbe
 - [Evaluating recurring queries from their changed rows](incremental-queries.md)
 - [Encoding large results](result-encoding.md)
 - [One retry budget for each service](retry-budget.md)
+- [A REST table's history](rest-history.md)
 - [Measuring 400 nodes and 1.5 million files](runs-across-machines.md)
 - [One estimate for admission, order and relocation](scheduling-policy.md)
 - [Second homes](second-homes.md)
+- [The short path](short-path.md)
 - [Moving rows between stages](shuffle.md)
 - [Codes from the scan to the result](coded-operators.md)
 - [Hot keys](skew.md)

@@ -33,3 +33,19 @@ may need to change, rather than admission.
   96%, those of all queries from 29% to 35%, and p99 from 1,697 to 1,758 ms. At three times, nothing changed. These runs had the
   median error switched off on both sides.
 - `shoal_demand_threads` sums the estimates of admitted and refused queries.
+
+## Waiting instead of a refusal
+
+A query that would be refused asked again every 25 ms for up to 0.5 s, unless the node had just refused one. Simulated on 4 and 6 nodes, the
+median of three seeds:
+
+| Case | Refused at once: p99 in s; refused | After a wait |
+|---|---|---|
+| `mixed` at 70% | 1.0; none | The same |
+| `large-files` at 75%, the worst seed | 3.4; 5.7% | 3.4; 3.8% |
+| Nine queries in ten are 20 times cheaper than their shape's others | 3.5; 16% | 3.7; 15% |
+| Costs rise tenfold | 5.7; 50% | 6.1; 49% |
+| Cold start at four times the capacity | 2.4; 55% | 2.4; 54% |
+
+It was not kept. A decay of 0.93 instead of 0.75 for a shape's rate helped more in the second and third row (2.5 s; 2.8% and 3.0 s; 12%), but keeps a cold
+sample three times as long, and was not tried on processes. In the third row the cheap queries still shuffled as much, so the links were the limit.

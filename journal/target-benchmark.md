@@ -69,6 +69,13 @@ failed 2 to 16 queries on broken connections, which at such a rate can exceed 1%
 | Commit | Cluster | Load | Answered | CPU-seconds a query | Limit |
 |---|---|---|---|---|---|
 | `7cca302` | 3 nodes of 2 threads, on a busy machine | `full`, 1,162 a minute | 72% and 66% | 0.31 and 0.32 | Admission, at about 70% CPU use |
+| `12f4411`, with the REST history on demand | The daily cluster with 11 GiB a node, for lack of memory | `full`, 4,926 a minute | 89% | 0.22 | [The caches' capacity](cache-capacity.md). 67% CPU use |
+| The same, with `--disable warming` | The same | The same | 95% | 0.19 | Admission, at 63% CPU use |
+
+In the last run, wallboards took 31% of the compute time, drill-downs and the portal 26% each, and analysts 17%. The costliest templates were
+`grafana_latest_event` (11.6%), `superset_top_lanes` (6.0% in wallboards), `portal_billing_page` and `analyst_dwell_time` (5.9% each). A profile of a run with three copies of the data had
+Parquet decoding at 18%, the loading of join indexes at 11%, the allocator and the memory guard at 14%, and the building of value indexes at 6%.
+Only that run's answers were checked: 98 matched DuckDB. No phase with faults was run.
 
 `7cca302` refuses portal queries even at 39% CPU use, and the costly ones first, so the workloads' own CPU figures are taken with
 admission disabled. It also downloads a table's 4.5 MB of metadata after each commit on each node: 6.4 GB in 100 s on six

@@ -38,6 +38,7 @@ use crate::membership::registration::{
     collect_garbage, join_or_collect, join_when_writable, leave_cluster, maintain_registration,
 };
 use crate::membership::seeds::SeedVerifier;
+use crate::memory::cache_turnover::report_cache_turnover;
 use crate::memory::crash_markers::CrashMarkers;
 use crate::memory::fluctuation::start_memory_fluctuation;
 use crate::memory::guard::start_memory_guard;
@@ -298,6 +299,7 @@ impl Node {
         tasks.spawn(sharing.serve_followers(followers).map(Ok));
         tasks.spawn(store_access.run_checks().map(Ok));
         tasks.spawn(memory_guard.map(|()| Err(report_failure("the memory guard panicked"))));
+        tasks.spawn(report_cache_turnover(scan.clone(), control.clone()).map(Ok));
         tasks.spawn(export_demand(control.clone()).map(Ok));
         tasks.spawn(update_metrics(metrics).map(Ok));
         tasks.spawn(monitor.clone().run_usage_sampling().map(Ok));

@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::hash::Hash;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use arrow::datatypes::DataType;
@@ -218,6 +219,8 @@ impl Weighter<Key, Entry> for EntryWeighter {
 /// flush what dashboards use. Keys name immutable content, so nothing is ever invalidated.
 pub(crate) struct ScanCache {
     entries: Cache<Key, Entry, EntryWeighter>,
+    /// The total size of the columns that were inserted while the cache was full.
+    pub(crate) displacing_bytes: AtomicU64,
 }
 
 impl ScanCache {
@@ -230,7 +233,10 @@ impl ScanCache {
             .build()
             .expect("both capacities are set");
         let (hasher, lifecycle) = (DefaultHashBuilder::default(), DefaultLifecycle::default());
-        Self { entries: Cache::with_options(options, EntryWeighter, hasher, lifecycle) }
+        Self {
+            entries: Cache::with_options(options, EntryWeighter, hasher, lifecycle),
+            displacing_bytes: AtomicU64::new(0),
+        }
     }
 
     pub(crate) fn set_capacity(&self, capacity_bytes: u64) {
@@ -261,6 +267,9 @@ impl ScanCache {
 
     /// Returns whether the cache admitted the column.
     pub(crate) fn insert_column(&self, key: ColumnKey, column: CachedVectors) -> bool {
+        if !self.has_free_memory() {
+            self.displacing_bytes.fetch_add(column.memory_bytes as u64, Ordering::Relaxed);
+        }
         self.entries.insert(Key::Column(key), Entry::Vectors(column));
         self.entries.contains_key(&Key::Column(key))
     }

@@ -166,6 +166,11 @@ impl ScanContext {
         self.cache.get_used_bytes()
     }
 
+    /// Returns the total size of the columns that have entered the memory cache while it was full.
+    pub fn get_displacing_bytes(&self) -> u64 {
+        self.cache.displacing_bytes.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// Returns the join tables that [`Self::insert_join_tables`] cached for a fragment.
     pub fn get_join_tables<T: Any + Send + Sync>(&self, fragment_key: u128) -> Option<Arc<T>> {
         self.cache.get_join_tables(fragment_key)?.downcast().ok()

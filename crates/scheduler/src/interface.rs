@@ -79,6 +79,11 @@ pub enum Event {
     AttemptFinished(AttemptId, Result<FinishedAttempt, AttemptError>),
     /// The compute threads held work for this multiple of the CPU time that they got.
     SlowdownMeasured(f32),
+    /// The node has measured how quickly its table cache replaces its contents.
+    CacheTurnoverMeasured {
+        /// Whether an entry stays for minutes at most, unless it is in constant use.
+        is_fast: bool,
+    },
     /// An [`Action::SaveResult`] ended.
     ResultSaved(QueryId, Result<SavedResult, AttemptError>),
     /// An [`Action::AwaitSharedOutcome`] ended. Without an outcome, the query must run its own graph.

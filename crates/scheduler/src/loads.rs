@@ -18,6 +18,8 @@ const MIN_SAMPLE_TIME: Duration = Duration::from_millis(2);
 const MAX_SAMPLE_RATIO: f32 = 4.0;
 /// The weight of one sample.
 const SAMPLE_WEIGHT: f32 = 0.01;
+/// The weight of one batch in the share of cold scans.
+const SCAN_WEIGHT: f32 = 0.002;
 /// A smaller difference from the median node may be noise, and is not worth moving tasks for.
 const MIN_SLOWDOWN: f32 = 1.2;
 
@@ -27,12 +29,19 @@ pub(crate) struct Load {
     pub(crate) slowdown: f32,
     /// For each class, the seconds of work for each thread that precede a new query's.
     backlogs: [f32; 2],
+    /// See [`Loads::is_local_cache_short`].
+    is_cache_short: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Loads {
     /// See [`Load::backlogs`].
     pub(crate) local_backlogs: [f32; 2],
+    /// Whether the cache cannot hold the data of the node's own dashboard tasks. The tasks of which it
+    /// is the secondary replica then count as uncached there.
+    pub(crate) is_local_cache_short: bool,
+    /// A moving average of the share of the dashboards' scan batches that read the store.
+    pub(crate) cold_scan_share: f32,
     /// A moving average of logarithms.
     local_log_slowdown: f32,
     /// From each node's latest message, with its arrival.
@@ -52,8 +61,21 @@ impl Loads {
         }
     }
 
+    /// Records a dashboard's scan batch that this node has loaded.
+    pub(crate) fn record_scan(&mut self, is_cold: bool) {
+        self.cold_scan_share += SCAN_WEIGHT * (f32::from(is_cold) - self.cold_scan_share);
+    }
+
+    pub(crate) fn is_cache_short(&self, node_id: NodeId) -> bool {
+        self.loads.get(&node_id).is_some_and(|(load, _)| load.is_cache_short)
+    }
+
     pub(crate) fn get_local_load(&self) -> Load {
-        Load { slowdown: self.local_log_slowdown.exp(), backlogs: self.local_backlogs }
+        Load {
+            slowdown: self.local_log_slowdown.exp(),
+            backlogs: self.local_backlogs,
+            is_cache_short: self.is_local_cache_short,
+        }
     }
 
     pub(crate) fn record_load(&mut self, now: Instant, node_id: NodeId, load: Load) {

@@ -352,7 +352,7 @@ impl Scheduler {
             }
             Event::AttemptLoaded(attempt_id) => {
                 self.warmer.handle_attempt_loaded(context.now, attempt_id);
-                self.worker.handle_attempt_loaded(attempt_id)
+                self.worker.handle_attempt_loaded(context, attempt_id)
             }
             Event::AttemptBlocked(attempt_id) => self.worker.handle_attempt_blocked(attempt_id),
             Event::AttemptFinished(attempt_id, result) => {
@@ -361,6 +361,9 @@ impl Scheduler {
                 self.worker.handle_attempt_finished(context, attempt_id, result);
             }
             Event::SlowdownMeasured(slowdown) => self.prober.handle_slowdown(context.now, slowdown),
+            Event::CacheTurnoverMeasured { is_fast } => {
+                self.warmer.handle_cache_turnover(context, is_fast)
+            }
             Event::ResultSaved(query_id, result) => self.handle_result_saved(query_id, result),
             Event::SharedOutcome(query_id, outcome) => {
                 if let Some(driver) = self.drivers.get_mut(&query_id) {

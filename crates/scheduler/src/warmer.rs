@@ -29,7 +29,9 @@ const MAX_BURST: Duration = Duration::from_secs(30);
 /// A query that fails or loses its driver does not answer a request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// A longer load has read the store.
-const COLD_LOAD_THRESHOLD: Duration = Duration::from_millis(20);
+pub(crate) const COLD_LOAD_THRESHOLD: Duration = Duration::from_millis(20);
+/// New files, and queries of old ones, make up to this share of the dashboards' scan batches cold.
+const MAX_COLD_SCAN_SHARE: f32 = 0.04;
 /// Up to this many offers are skipped before a request, or it would always meet the first panel of
 /// a refresh.
 const SKIP_CYCLE_LENGTH: u32 = 8;
@@ -98,6 +100,7 @@ impl Warmer {
             return metrics::gauge!("shoal_node_warm").set(1);
         }
         if self.run.is_some()
+            || context.loads.is_local_cache_short
             || context.now < self.next_request_at
             || !context.options.is_enabled(Mechanism::Warming)
         {
@@ -112,6 +115,22 @@ impl Warmer {
         self.requested_query = Some(query_id);
         self.next_request_at = context.now + REQUEST_TIMEOUT;
         context.send(driver, query_id, ToDriver::RequestWarmUp);
+    }
+
+    /// Second copies would evict first ones from a cache that is short. A fast turnover alone may be
+    /// due to analysts, whose scans do not evict what dashboards use.
+    pub(crate) fn handle_cache_turnover(&mut self, context: &mut Context, is_fast: bool) {
+        let is_short = is_fast && context.loads.cold_scan_share > MAX_COLD_SCAN_SHARE;
+        metrics::gauge!("shoal_node_cache_short").set(u8::from(is_short));
+        if std::mem::replace(&mut context.loads.is_local_cache_short, is_short) != is_short {
+            let cold_scan_share = context.loads.cold_scan_share;
+            tracing::info!(is_short, cold_scan_share, "the cache's room for second copies changed");
+        }
+        if is_short {
+            // It will get no warmer, and a cold node would get no tasks.
+            context.peers.set_warm(context.node_id, true);
+            metrics::gauge!("shoal_node_warm").set(1);
+        }
     }
 
     pub(crate) fn start_warm_up(
@@ -291,6 +310,19 @@ mod tests {
         {
             node.run_queries(30, load_time);
             assert_eq!(node.is_warm(), expected);
+        }
+    }
+
+    #[test]
+    fn warm_ups_stop_only_while_dashboards_miss_in_a_cache_with_a_fast_turnover() {
+        let mut node = TestNode::new();
+        for (is_fast, is_cold, expected) in
+            [(true, true, false), (false, true, true), (true, false, true)]
+        {
+            (0..5000).for_each(|_| node.context.loads.record_scan(is_cold));
+            node.warmer.handle_cache_turnover(&mut node.context, is_fast);
+            assert_eq!(!node.run_queries(60, Duration::ZERO).is_zero(), expected);
+            assert!(node.is_warm());
         }
     }
 

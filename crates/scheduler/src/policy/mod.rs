@@ -255,7 +255,9 @@ impl Policy {
         let is_warm = self.class == WorkloadClass::Dashboard && context.peers.is_warm(node_id);
         match replicas.get_pair(task) {
             [primary, _] if primary == node_id => is_warm || !self.is_group_warm,
-            [_, secondary] if secondary == node_id => is_warm || replicas.is_spread(task),
+            [_, secondary] if secondary == node_id => {
+                is_warm && !context.loads.is_cache_short(node_id) || replicas.is_spread(task)
+            }
             _ => self.is_out_of_group(node_id),
         }
     }

@@ -19,6 +19,7 @@ use crate::context::Context;
 use crate::message::{
     Claim, Grant, GrantedLease, Offer, OfferKind, QueryLabel, Renewal, ToDriver, ToWorker,
 };
+use crate::warmer::COLD_LOAD_THRESHOLD;
 use crate::{Action, FinishedAttempt};
 
 pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
@@ -265,8 +266,12 @@ impl Worker {
         }
     }
 
-    pub(crate) fn handle_attempt_loaded(&mut self, attempt_id: AttemptId) {
+    pub(crate) fn handle_attempt_loaded(&mut self, context: &mut Context, attempt_id: AttemptId) {
         if let Some(attempt) = self.attempts.get_mut(&attempt_id) {
+            let class = self.queries[&attempt.query_id].label.priority.class;
+            if attempt.is_scan && class == WorkloadClass::Dashboard {
+                context.loads.record_scan(context.now > attempt.started_at + COLD_LOAD_THRESHOLD);
+            }
             attempt.loading_since = None;
         }
     }
