@@ -11,7 +11,8 @@ use crate::check_preemption;
 const MAX_BITS_PER_VALUE: u128 = 128;
 /// A longer list is first partitioned by hash, once.
 const MAX_HASHED_LENGTH: usize = 8 << 10;
-const PARTITION_COUNT: usize = 256;
+const PARTITION_LENGTH: usize = 2 << 10;
+const MAX_PARTITION_COUNT: usize = 2048;
 /// Collisions, whose branches are mispredicted, are rare with this many buckets for each element.
 const BUCKETS_PER_VALUE: usize = 6;
 
@@ -107,8 +108,11 @@ fn deduplicate_by_hash<T: Integer>(list: &mut [T], buckets: &mut Vec<T>) -> usiz
 }
 
 fn deduplicate_by_partition<T: Integer>(list: &mut [T], buckets: &mut Vec<T>) -> Result<usize> {
-    let partitions = map_values(list, |value| (value.compute_hash() >> 56) as u8);
-    let mut cursors = [0; PARTITION_COUNT];
+    let partition_count =
+        (list.len() / PARTITION_LENGTH).next_power_of_two().min(MAX_PARTITION_COUNT);
+    let shift = u64::BITS - partition_count.ilog2();
+    let partitions = map_values(list, move |value| (value.compute_hash() >> shift) as u16);
+    let mut cursors = vec![0; partition_count];
     partitions.iter().for_each(|&partition| cursors[usize::from(partition)] += 1);
     cursors.iter_mut().fold(0, |start, cursor| start + std::mem::replace(cursor, start));
     let mut partitioned = vec![T::default(); list.len()];

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, UInt32Array};
+use arrow::array::{ArrayRef, BooleanArray, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::take_arrays;
 use arrow::datatypes::DataType;
@@ -87,14 +87,14 @@ impl<'a> GeneralAccumulator<'a> {
             (arguments.collect::<Result<Vec<_>>>()?, rows.get_selection().clone());
         if let Some(seen_values) = &mut self.seen_values {
             let entries = match assignment {
-                Assignment::Single(entry) => {
-                    let entry = *entry as u32;
-                    &map_values(&selection.get_mask(), move |it| u32::from(it) * entry)
-                }
+                Assignment::Single(entry) => &vec![*entry as u32; selection.get_row_count()],
                 Assignment::Each(entries) => entries,
             };
             let entry_count = SPARE_ENTRY_COUNT as usize + group_count;
             seen_values.drop_repeated_rows(&arguments[0], entries, entry_count, &mut selection);
+        }
+        if let Some(filter) = self.filter {
+            selection.retain_true(&rows.evaluate(filter)?.encode_values())?;
         }
         let indices = selection.list_indices();
         let decode = |vector: &Vector| match selection.is_full() {
@@ -102,8 +102,6 @@ impl<'a> GeneralAccumulator<'a> {
             false => vector.take_rows(&indices)?.to_array(),
         };
         let arguments = arguments.iter().map(decode).collect::<Result<Vec<_>, _>>()?;
-        let filter =
-            self.filter.map(|it| Result::<_>::Ok(decode(&rows.evaluate(it)?)?)).transpose()?;
         let get_group = |entry: usize| entry - SPARE_ENTRY_COUNT as usize;
         let groups: Vec<_> = match assignment {
             Assignment::Single(entry) => vec![get_group(*entry); indices.get_count()],
@@ -112,8 +110,7 @@ impl<'a> GeneralAccumulator<'a> {
             }
         };
         // Without a filter, an accumulator may assume that each of its groups has had a row.
-        let select_all = || BooleanArray::new(BooleanBuffer::new_set(groups.len()), None);
-        let filter = filter.map_or_else(select_all, |filter| filter.as_boolean().clone());
+        let filter = BooleanArray::new(BooleanBuffer::new_set(groups.len()), None);
         self.accumulator.update_batch(&arguments, &groups, Some(&filter), group_count)
     }
 

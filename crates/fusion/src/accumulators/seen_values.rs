@@ -1,8 +1,7 @@
 //! Drops the rows whose value their group has already seen, before they are decoded for a `DISTINCT`
 //! aggregate.
 
-use std::iter::zip;
-
+use shoal_vector::loops::update_pairs;
 use shoal_vector::{Code, Selection, Values, Vector, with_codes};
 
 /// The bitmap fits the CPU's second-level cache.
@@ -18,8 +17,7 @@ pub(super) struct SeenValues {
 }
 
 impl SeenValues {
-    /// Removes some of the repeated pairs of `entries` and `values` from `selection`. The entries of the
-    /// rows that it does not have must be spare ones.
+    /// Removes from `selection` some of the rows whose pair of `entries` and `values` an earlier call had.
     pub(super) fn drop_repeated_rows(
         &mut self,
         values: &Vector,
@@ -39,21 +37,25 @@ impl SeenValues {
         }
         self.words.resize(bit_count.div_ceil(64) as usize, 0);
         let (words, shift) = (&mut self.words[..], base.wrapping_sub(first) as u64);
-        let mut test_row = |entry: u32, code: u64| {
-            let offset = code.wrapping_add(shift);
-            if code == 0 || offset >= length {
-                return code != 0;
+        // A value outside the range has the bit of a spare entry, which is never set.
+        let mut positions = entries.to_vec();
+        with_codes!(&vector.codes, |codes| update_pairs(
+            &mut positions,
+            codes,
+            move |entry, code| {
+                let offset = code.widen().wrapping_add(shift);
+                let position = (u64::from(*entry) * length).wrapping_add(offset);
+                *entry = if (code != 0) & (offset < length) { position as u32 } else { 0 };
             }
-            let position = u64::from(entry) * length + offset;
-            let (word, bit) = (&mut words[position as usize / 64], 1 << (position % 64));
-            std::mem::replace(word, *word | bit) & bit == 0
-        };
-        let is_new = with_codes!(&vector.codes, |codes| {
-            Vec::from_iter(
-                zip(entries, &codes[..]).map(|(&entry, code)| test_row(entry, code.widen())),
-            )
+        ));
+        // Only loads, so that the rows of a frequent value do not wait for each other.
+        let seen_words = &*words;
+        selection.retain_values(&positions, move |position| {
+            seen_words[position as usize / 64] >> (position % 64) & 1 == 0
         });
-        selection.retain_values(&is_new, |is_new| is_new);
+        for position in selection.list_indices().gather_from(&positions) {
+            words[position as usize / 64] |= u64::from(position > 0) << (position % 64);
+        }
     }
 
     pub(super) fn get_memory_bytes(&self) -> usize {

@@ -376,6 +376,10 @@ impl Typer {
             AggregateCall { order_by: Vec::new(), ..call },
             self.resolve_unknown(key.value.clone())?,
         );
+        // The kernels ignore NULL, and a list without it is copied faster.
+        let is_known = value.expr.try_as_col().map(|_| value.expr.clone().is_not_null());
+        let filter = call.filter.clone().into_iter().chain(is_known).reduce(Expr::and);
+        let call = AggregateCall { filter, ..call };
         let (kernel, element_type) = match value.get_kind() {
             _ if call.name != "percentile_cont" => {
                 (lists::PERCENTILE_DISCRETE, value.sql_type.normalize())
