@@ -38,9 +38,8 @@ def _generate_expression(random: Random, kind: str, depth: int) -> str:
 
 def generate_case(seed: int, index: int) -> Case:
     random = Random(f"{seed} {index}")
-    [(_, template)] = random.choices(
-        GRAMMAR["queries"], [weight for weight, _ in GRAMMAR["queries"]]
-    )
+    weights, templates = zip(*GRAMMAR["queries"], strict=True)
+    [template] = random.choices(templates, weights)
     return Case(
         _expand_kinds(random, template, MAX_DEPTH), time_zone=TIME_ZONES[index % len(TIME_ZONES)]
     )

@@ -12,8 +12,15 @@ from shoal_trino.answers import Case
 
 SCALE_FACTOR = 0.1
 FILE_COUNT = 2
-# Trino does not compare a date with text.
-UNTYPED_DATE = re.compile(r"(?<!date )(?<!cast\()(?<!cast \()'\d{4}-\d\d?-\d\d?'", re.IGNORECASE)
+# Pairs of a pattern that Trino refuses and its replacement.
+REWRITES = [
+    (r"(?<!date )(?<!cast\()(?<!cast \()'\d{4}-\d\d?-\d\d?'", r"DATE \g<0>"),
+    (r"d_date \+ 5", "d_date + INTERVAL '5' DAY"),
+    (r"GROUP BY\s+supplier_no", "GROUP BY l_suppkey"),
+    (r"WHEN grouping\(\w+\)\+grouping\(\w+\) = 0", "WHEN lochierarchy = 0"),
+    # It would select among ties.
+    (r"(LIMIT\s+\d+\s*)?;\s*$", ""),
+]
 
 
 def write_tables(benchmark: str, directory: Path) -> None:
@@ -30,9 +37,7 @@ def write_tables(benchmark: str, directory: Path) -> None:
 
 
 def list_cases(benchmark: str, directory: Path) -> list[Case]:
-    """Return the queries without their final `LIMIT`, which would select among ties."""
     texts = [sql for _, sql in sorted(shoal_tpch.load_queries(directory, benchmark).items())]
-    texts = [re.sub(r"(LIMIT\s+\d+\s*)?;\s*$", "", sql, flags=re.IGNORECASE) for sql in texts]
-    return [
-        Case(UNTYPED_DATE.sub(r"DATE \g<0>", sql), benchmark, is_ordered=False) for sql in texts
-    ]
+    for pattern, replacement in REWRITES:
+        texts = [re.sub(pattern, replacement, sql, flags=re.IGNORECASE) for sql in texts]
+    return [Case(sql, benchmark, is_ordered=False) for sql in texts]

@@ -3,6 +3,7 @@ SELECT x AS Ab, "X", t.X, (x), CAST(x AS int), r.A, r, "count"(*) OVER () FROM (
 SELECT * FROM (VALUES (1, 'a'), ROW(2.5, 'bc'));
 SELECT * FROM (VALUES 1, 2 + 3, (4) * 2) AS t (Quantity) ORDER BY quantity DESC OFFSET 1 LIMIT 1;
 VALUES 'a', NULL;
+SELECT user, min(date) FROM (VALUES ('a', 1)) t (user, date) GROUP BY user;
 WITH Lanes (Code) AS (SELECT origin FROM "LAKE"."Freight".SHIPMENTS) SELECT * FROM lanes ORDER BY 1 FETCH FIRST 2 ROWS ONLY;
 SELECT 1, -2147483648, 2147483648, 1.50, .5, 00.10, 1e3, DECIMAL '-1.5', REAL '0.1', DOUBLE '1', BIGINT '1', VARCHAR 'a', 'it''s', U&'\00e9', NULL, X'0A ff', UUID '12151fd2-7586-11e9-8f9e-2a86e4085a59';
 SELECT TIME '1:02', TIMESTAMP '2026-01-01', TIMESTAMP '2026-01-01 00:00:00.120 GMT', TIMESTAMP '2026-01-01 00:00 -08:00', INTERVAL '3' YEAR, INTERVAL -'1' DAY, INTERVAL '1:02' HOUR TO MINUTE;
@@ -42,5 +43,9 @@ SELECT count(*) FROM shipments WHERE date(created_at) = DATE '2026-03-01';
 SELECT sum(revenue) FROM shipments WHERE created_at >= TIMESTAMP '2026-03-01 00:00:00' AND created_at < DATE '2026-03-02' AND ship_date < now();
 SELECT hour(coalesce(delivered_at, TIMESTAMP '2026-05-01 12:00:00')) AS h, count(*) FROM shipments GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3;
 SELECT date_trunc('day', at_timezone(created_at, zone)) AS d, count(*), max(at_timezone(created_at, zone)) FROM samples WHERE zone <> 'UTC' AND id < 12 GROUP BY 1 ORDER BY 1;
+SELECT greatest(TIMESTAMP '2026-01-01 01:00 +01:00', TIMESTAMP '2026-01-01 00:00 UTC'), TIMESTAMP '2026-07-01 00:00 US/Pacific' AT TIME ZONE 'Etc/GMT+5';
+SELECT id, (k, flag) IN ((1, true), (1, false)), counts || i, date_format(created_at, '%H:%i') FROM samples ORDER BY id;
+SELECT greatest(nan(), 1), least(nan(), 1), array_except(ARRAY[1, 1], ARRAY[]), regexp_position('', 'a*'), (2, NULL) IN ((1, true), (1, 1 = 1));
+SELECT date_diff('month', local_at, created_at), date_diff('month', CAST(local_at AS timestamp(3)), CAST(created_at AS timestamp(3) with time zone)) FROM samples WHERE id = 13;
 -- zone: Asia/Kolkata
 SELECT CAST(TIMESTAMP '2026-01-01 00:00' AS timestamp with time zone), hour(from_unixtime(0)), current_timezone();

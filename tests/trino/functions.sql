@@ -56,6 +56,10 @@ SELECT approx_distinct(k), approx_percentile(id, 0.5), approx_percentile(f, ARRA
 SELECT row_number() OVER w, rank() OVER (ORDER BY k), dense_rank() OVER (ORDER BY k DESC), percent_rank() OVER w, cume_dist() OVER w, ntile(2) OVER w, lag(s) OVER w, lead(price, 2, 0) OVER w, first_value(s) OVER w, last_value(s) OVER w,
        nth_value(s, 2) OVER w, approx_percentile(id, 0.5) OVER w, array_agg(k) OVER w, lag(i) IGNORE NULLS OVER w
 FROM samples WHERE id < 6 WINDOW w AS (ORDER BY id) ORDER BY id;
+SELECT regexp_extract('a@b.c', '(?<=@).*'), regexp_replace('1234567', '(\d)(?=(\d{3})+$)', '$1,'), regexp_extract_all('é,a,b,,', '(?<=,)[^,]*(?=,)'), regexp_split('aXbX', '(?=X)'), regexp_replace('aaa', '(?<=a)a', '-');
+SELECT combinations(ARRAY[1, 2, 3, 4], 2), wilson_interval_lower(5, 10, 1.96), wilson_interval_upper(0, 3, 1), format_datetime(TIMESTAMP '2026-07-01 00:00 Europe/Berlin', 'z');
+SELECT skewness(i), kurtosis(f), map_keys(map_agg(k, id ORDER BY id DESC)) FROM samples;
+SELECT cardinality(merge(ids)), cardinality(approx_set(k)), approx_percentile(k, weight, 0.9) FROM (SELECT k, approx_set(i) AS ids, count(*) AS weight FROM samples GROUP BY k);
 -- zone: America/Los_Angeles
 SELECT at_timezone(created_at, zone), created_at AT TIME ZONE INTERVAL '-90' MINUTE, with_timezone(local_at, 'Asia/Tokyo'), from_unixtime(id), from_unixtime(id, 'UTC'), from_unixtime(id, 1, 30), to_unixtime(local_at),
        to_iso8601(day), to_iso8601(local_at), to_iso8601(created_at), from_iso8601_date('2026-03-01'), from_iso8601_timestamp('2026-03-01T10:00'), from_iso8601_timestamp('2026-03-01T10:00:00.1234Z'), current_timezone()

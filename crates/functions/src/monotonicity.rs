@@ -11,6 +11,7 @@ use datafusion::physical_expr::{PhysicalExprRef, ScalarFunctionExpr};
 use crate::calendar::{self, Field, MICROS_PER_DAY, MICROS_PER_HOUR};
 use crate::datetime::{parse_zone, parse_zone_argument};
 use crate::time_zone::TimeZone;
+use crate::trino::zones::Zone;
 
 /// A transition affects the order of no timestamps that are further from it.
 const TRANSITION_REACH_MICROS: i64 = 5 * MICROS_PER_DAY;
@@ -134,11 +135,17 @@ fn find_disorder(call: &ScalarFunctionExpr, operand_index: usize) -> Option<Diso
             | "pg.numeric_round"
             | "pg.numeric_to_float"
             | "pg.numeric_trunc"
-            | "pg.round_to_even",
+            | "pg.round_to_even"
+            | "pg.trino_divide"
+            | "pg.trino_round_time"
+            | "pg.trino_round_to_integer",
             0,
         )
         | ("pg.date_bin", 1) => Disorder::None,
         ("pg.numeric_divide", 0) => Disorder::Rounding,
+        ("pg.trino_date_trunc" | "pg.trino_from_local", 0) => {
+            in_zone(parse_zone(&Zone::parse(get_text(1)?).ok()?.get_posix_name()).ok()?)
+        }
         ("pg.to_local" | "pg.from_local" | "pg.first_occurrence", 0) => in_zone(get_zone(1)?),
         ("pg.at_time_zone", 0) => in_zone(get_zone_argument(1)?),
         ("pg.date_trunc", 0) => in_zone(get_zone(2)?),

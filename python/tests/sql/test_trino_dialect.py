@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator
+from functools import reduce
 from pathlib import Path
 
 import psycopg
@@ -44,10 +45,10 @@ def test_generated_queries_run(cluster):
     [
         ("word_stem(s)", "function word_stem"),
         ("to_char(day, 'YYYY')", "function to_char"),
-        ("skewness(i) OVER ()", "function skewness"),
+        ("checksum(i) OVER ()", "function checksum"),
         ("CAST(s AS char(3))", "type char(3)"),
         ("s ILIKE 'a'", "ILIKE"),
-        ("try(regexp_like(s, '(?=a)'))", "look-around"),
+        ("try(regexp_like(s, '(?!a)'))", "look-around"),
         ("try(regexp_like(s, '[[:alpha:]]'))", "POSIX class"),
         ("json_value(document, 'lax $.a ? (@ > 1)')", "JSON path"),
         ("transform(counts, x -> random())", "random value in a lambda"),
@@ -59,6 +60,23 @@ def test_generated_queries_run(cluster):
 def test_missing_construct_is_refused_by_name(cluster, expression, cause):
     answer = fetch_answer(cluster.get_http_url(), Case(f"SELECT {expression} FROM samples"))
     assert cause in answer.error
+
+
+@pytest.mark.parametrize(
+    "template",
+    ["greatest({}, i)", "CASE {} WHEN 1 THEN 2 WHEN 2 THEN 3 END", "if(f * ({}) > f, 1, 2)"],
+)
+def test_exponential_expression_is_refused(cluster, template):
+    sql = reduce(lambda operand, _: template.format(operand), range(30), "i")
+    answer = fetch_answer(cluster.get_http_url(), Case(f"SELECT {sql} FROM samples"))
+    assert "expands to over" in answer.error
+
+
+@pytest.mark.parametrize("template", ["try({})", "if(flag, {}, i)", "mod({}, 7)"])
+def test_deep_expression_runs(cluster, template):
+    sql = reduce(lambda operand, _: template.format(operand), range(100), "i")
+    case = Case(f"SELECT {sql} FROM samples WHERE i = 1 LIMIT 1")
+    assert fetch_answer(cluster.get_http_url(), case).rows == [[1]]
 
 
 def test_setting_selects_the_dialect_on_the_postgresql_protocol(cluster):

@@ -7,7 +7,9 @@ use datafusion::common::Result;
 use regex_automata::Input;
 use regex_automata::meta::Regex;
 use regex_automata::util::captures::Captures;
+use regex_automata::util::primitives::NonMaxUsize;
 
+use super::lookarounds::{Lookarounds, inline_lookarounds};
 use super::read_option;
 use super::syntax::{create_pattern_error, create_syntax_error, reserve_tree_memory};
 use super::tester::{Tester, count_positions};
@@ -27,8 +29,9 @@ pub const EXTRACT_ALL: Kernel = Kernel::new("pg.regexp_extract_all", |arguments|
 });
 
 pub(crate) struct Pattern {
-    pub(crate) regex: Regex,
+    regex: Regex,
     tester: Tester,
+    lookarounds: Lookarounds,
     /// Java's `$` also matches before a final newline, which needs a lookahead.
     has_end_anchor: bool,
 }
@@ -54,11 +57,17 @@ impl Pattern {
             pattern.push(character);
         }
         let _charge = reserve_tree_memory(&pattern)?;
+        let (pattern, lookarounds) = inline_lookarounds(pattern);
         let tree = regex_syntax::parse(&pattern).map_err(create_syntax_error)?;
         super::check_group_memory(&tree)?;
         let regex = Regex::builder().build_from_hir(&tree).map_err(create_pattern_error)?;
         let tester = Tester::new(&pattern, count_positions(&tree));
-        Ok(Self { regex, tester, has_end_anchor: has_end_anchor && !source.starts_with("(?m)") })
+        Ok(Self {
+            regex,
+            tester,
+            lookarounds,
+            has_end_anchor: has_end_anchor && !source.starts_with("(?m)"),
+        })
     }
 
     /// Passes the matches in `text` to `consume`.
@@ -78,11 +87,19 @@ impl Pattern {
 
     /// Unlike the library's iterator, yields an empty match that directly follows another match.
     fn find_matches<'a>(&'a self, text: &'a str) -> impl Iterator<Item = Captures> + 'a {
-        let mut position = Some(0);
+        let (mut position, Lookarounds { leading_bytes, has_end_marker }) =
+            (Some(0_usize), self.lookarounds);
         std::iter::from_fn(move || {
-            let input = self.tester.filter_input(Input::new(text).range(position?..))?;
+            let input = self
+                .tester
+                .filter_input(Input::new(text).range(position?.saturating_sub(leading_bytes)..))?;
             let mut captures = self.regex.create_captures();
             self.regex.search_captures(&input, &mut captures);
+            let slots = captures.slots_mut();
+            slots[0] = NonMaxUsize::new(slots[0]?.get() + leading_bytes);
+            if has_end_marker {
+                slots[1] = slots[slots.len() - 1];
+            }
             position = super::find_next_position(text, captures.get_group(0)?);
             Some(captures)
         })

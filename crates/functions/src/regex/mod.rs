@@ -3,6 +3,7 @@
 mod cache;
 mod groups;
 pub mod java;
+mod lookarounds;
 mod syntax;
 mod tester;
 

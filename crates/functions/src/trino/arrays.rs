@@ -64,7 +64,12 @@ pub(super) const KERNELS: &[Kernel] = &[
     define_kernel!("array_distinct", |[array]| select_distinct(array.as_list(), |_| true)),
     define_kernel!("array_except", |[left, right]| {
         let right = BTreeSet::from_iter(right.as_list());
-        select_distinct(left.as_list(), |it| !right.contains(it))
+        // Trino keeps the duplicates if there is nothing to remove.
+        if right.is_empty() {
+            left.clone()
+        } else {
+            select_distinct(left.as_list(), |it| !right.contains(it))
+        }
     }),
     // The order is that of the longer array.
     define_kernel!("array_intersect", |[left, right]| {
@@ -121,6 +126,7 @@ pub(super) const KERNELS: &[Kernel] = &[
     define_kernel!("array_max", |[array]| array
         .as_list()
         .iter()
+        .rev()
         .max_by_key(|it| (!it.as_float().is_nan(), *it))
         .cloned()),
     define_kernel!("array_histogram", |[array]| {
@@ -135,25 +141,24 @@ pub(super) const KERNELS: &[Kernel] = &[
                 .collect(),
         )
     }),
-    // `(values, a fraction or an array of them)`.
-    define_kernel!("percentile", |[array, fractions]| {
-        let values = array.as_list().iter().filter(|it| !it.is_null()).sorted().collect_vec();
-        let select_value = |fraction: &Value| {
-            values[((fraction.as_float() * values.len() as f64) as usize).min(values.len() - 1)]
-                .clone()
-        };
-        (!values.is_empty()).then(|| {
-            if let Value::List(fractions) = fractions {
-                fractions.iter().map(select_value).collect()
-            } else {
-                select_value(fractions)
-            }
-        })
-    }),
-    // `(histogram, count)`.
-    define_kernel!("most_frequent", |[counts, limit]| {
-        let entries = counts.as_map().iter().sorted_by_key(|it| -it.1.as_integer());
-        Value::Map(entries.take(expect_count(limit, "buckets", 1)?).cloned().collect())
+    // The order is that of the reversed positions.
+    define_kernel!("combinations", |[array, size]| {
+        let combinations = (0..array.as_list().len())
+            .combinations(expect_count(size, "size", 0)?)
+            .take(MAX_GENERATED_COUNT + 1)
+            .collect_vec();
+        if combinations.len() > MAX_GENERATED_COUNT {
+            return Err(super::create_unsupported_error(format!(
+                "a result of over {MAX_GENERATED_COUNT} combinations"
+            )));
+        }
+        check_allocation("combinations", combinations.len() * array.estimate_size_bytes())?;
+        let combinations = combinations
+            .into_iter()
+            .sorted_by(|left, right| left.iter().rev().cmp(right.iter().rev()));
+        Value::from_iter(combinations.map(|indexes| {
+            Value::from_iter(indexes.into_iter().map(|it| array.as_list()[it].clone()))
+        }))
     }),
     define_kernel!("array_join", nullable |[array, delimiter, replacement @ ..]| {
         let texts = array.as_list().iter().filter_map(|it| if it.is_null() { replacement.first() } else { Some(it) });

@@ -32,6 +32,9 @@ const MONTHS: [&str; 12] = [
 ];
 const WEEKDAYS: [&str; 7] =
     ["Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday", "Sunday"];
+/// The zones whose abbreviations Java shares with the IANA database.
+const NAMED_REGIONS: [&str; 6] =
+    ["America/", "Asia/Kolkata", "Asia/Shanghai", "Asia/Tokyo", "Australia/", "Europe/"];
 /// Pairs of a specifier of MySQL and its pattern in Joda-Time.
 const MYSQL_SPECIFIERS: &str = "a=EEE,b=MMM,c=M,d=dd,e=d,f=SSSSSS,H=HH,h=hh,I=hh,i=mm,j=DDD,k=H,l=h,M=MMMM,m=MM,p=a,\
     r=hh:mm:ss a,S=ss,s=ss,T=HH:mm:ss,v=ww,W=EEEE,x=xxxx,Y=yyyy,y=yy";
@@ -148,7 +151,7 @@ fn format_timestamp(items: &[Item], value: &Value) -> Result<Value> {
             }
             Item::Field('z', _) if let TimeZone::Named(zone) = rules => {
                 match zone.get_abbreviation(utc) {
-                    name if zone.get_name().starts_with("America/")
+                    name if NAMED_REGIONS.iter().any(|it| zone.get_name().starts_with(it))
                         && name.starts_with(char::is_alphabetic) =>
                     {
                         output += &name

@@ -5,7 +5,10 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::{Array, ArrayRef, StructArray, TimestampMicrosecondArray};
 use arrow::buffer::NullBuffer;
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, IntervalMonthDayNano, TimestampMicrosecondType as Timestamps};
+use arrow::datatypes::{
+    DataType, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType as Intervals,
+    TimestampMicrosecondType as Timestamps,
+};
 use chrono::NaiveDate;
 use datafusion::common::{Result, internal_err};
 use regex_automata::meta::Regex;
@@ -18,8 +21,9 @@ use super::zones::Zone;
 use super::{create_argument_error, create_unsupported_error};
 use crate::calendar::{
     self, Field, MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_MINUTE, MICROS_PER_SECOND,
-    convert_from_local_near, convert_to_local, get_offset,
+    NANOS_PER_MICRO, convert_from_local_near, convert_to_local, get_offset,
 };
+use crate::interval_fields::IntervalFields;
 use crate::time_zone::TimeZone;
 use crate::{Arguments, Kernel, create_range_error};
 
@@ -91,14 +95,27 @@ pub(super) const KERNELS: &[Kernel] = &[
         parse_unit(unit)?,
         &get_rules(start)?
     )?),
-    // `(timestamp or instant, the same) -> interval`, in milliseconds.
-    define_kernel!("subtract_times", |[left, right]| Value::Interval(
-        0,
-        round_time(left.as_integer().saturating_sub(right.as_integer()), 3)
-    )),
-    define_kernel!("count_interval", |[interval]| match *interval {
-        Value::Interval(0, micros) => micros / MICROS_PER_MILLI,
-        _ => interval.as_integer(),
+    // `(timestamp, timestamp) -> interval`, in whole milliseconds.
+    Kernel::new("pg.trino_subtract_times", |arguments| {
+        arguments.map_pairs::<Timestamps, Timestamps, Intervals>(|left, right| {
+            let micros = round_time(left.saturating_sub(right), 3);
+            Ok(IntervalMonthDayNano::new(
+                0,
+                (micros / MICROS_PER_DAY) as i32,
+                micros % MICROS_PER_DAY * NANOS_PER_MICRO,
+            ))
+        })
+    }),
+    // `(interval) -> bigint`: its months, or else its milliseconds.
+    Kernel::new("pg.trino_count_interval", |arguments| {
+        arguments.finish(arguments.get_primitives::<Intervals>(0)?.unary::<_, Int64Type>(
+            |interval| {
+                let IntervalFields { months, days, micros } = interval.into();
+                i64::from(months)
+                    + i64::from(days) * (MICROS_PER_DAY / MICROS_PER_MILLI)
+                    + micros / MICROS_PER_MILLI
+            },
+        ))
     }),
     // `(months, milliseconds) -> interval`. Both are cut to whole numbers.
     define_kernel!("make_interval", |[months, millis]| {

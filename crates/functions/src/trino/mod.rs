@@ -33,6 +33,7 @@ pub mod lambdas;
 mod numbers;
 mod patterns;
 mod printf;
+mod statistics;
 mod strings;
 pub mod types;
 mod value;
@@ -65,6 +66,7 @@ pub(crate) fn list_kernels() -> impl Iterator<Item = &'static Kernel> {
         lambdas::KERNELS,
         numbers::KERNELS,
         printf::KERNELS,
+        statistics::KERNELS,
         strings::KERNELS,
         patterns::KERNELS,
     ];

@@ -38,7 +38,10 @@ pub(super) const KERNELS: &[Kernel] = &[
             let span = matches
                 .nth(expect_count(&values[0], "occurrence", 1)? - 1)
                 .and_then(|it| it.get_group(0));
-            Ok(span.map_or(-1, |it| text[..it.start].chars().count() as i64 + 1).into())
+            Ok(span
+                .filter(|_| !text.is_empty())
+                .map_or(-1, |it| text[..it.start].chars().count() as i64 + 1)
+                .into())
         })
     }),
     Kernel::new("pg.trino_regexp_split", |it| {

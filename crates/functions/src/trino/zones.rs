@@ -32,6 +32,9 @@ impl Zone {
             (Some(length), _) if let Some(minutes) = parse_offset_minutes(&name[length..]) => {
                 Self::from_offset(minutes.into())
             }
+            (None, Ok(rules @ TimeZone::Named(zone))) if zone.get_name().starts_with("Etc/") => {
+                Self::from_offset((rules.get_offset_seconds(0) / 60).into())
+            }
             (None, Ok(rules @ TimeZone::Named(_))) => Ok(Self { name: rules.to_string(), rules }),
             _ => Err(wrap_error(
                 ErrorKind::InvalidParameter,

@@ -54,6 +54,10 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
                         .map(locate),
                 );
             }
+            // Trino does not reserve these, which would be calls.
+            Token::Word(word) if matches!(word.keyword, Keyword::SESSION_USER | Keyword::USER) => {
+                rewritten.push(locate(Token::make_word(&word.value, Some('"'))));
+            }
             Token::Word(word) if word.quote_style == Some('`') => {
                 let message = format!("syntax error: write {word} in double quotes");
                 return Err(Error::new(ErrorKind::Syntax, message));

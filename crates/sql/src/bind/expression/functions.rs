@@ -23,7 +23,7 @@ use crate::types::{
 
 /// A definition may repeat an argument, so nested calls can grow exponentially. No text has this many
 /// operations without that.
-pub(crate) const MAX_EXPANDED_NODE_COUNT: usize = MAX_SQL_BYTES / 2;
+const MAX_EXPANDED_NODE_COUNT: usize = MAX_SQL_BYTES / 2;
 /// The names of the parameters of `make_interval`, the only function that has named ones.
 const INTERVAL_FIELDS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
 

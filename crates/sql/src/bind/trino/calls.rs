@@ -5,13 +5,9 @@ use std::mem;
 use datafusion::common::{Result, internal_err};
 use datafusion::sql::sqlparser::ast::{self, Expr as Syntax, FunctionArg, FunctionArgExpr};
 use itertools::Itertools;
-use shoal_core::ErrorKind;
-use shoal_functions::error::wrap_error;
 
 use super::lambdas::{Argument, Environment};
-use crate::bind::expression::functions::{
-    MAX_EXPANDED_NODE_COUNT, count_nodes, get_function_name, has_aggregate_clause, list_arguments,
-};
+use crate::bind::expression::functions::{get_function_name, has_aggregate_clause, list_arguments};
 use crate::bind::{Binder, CallKind, create_invalid_error, wrap_parse_error};
 use crate::dialects::Dialect;
 use crate::parse::parse_definition;
@@ -117,13 +113,6 @@ impl Binder<'_> {
             (Definition::HigherOrder, _) => self.bind_higher_order(name, arguments)?,
             _ => return internal_err!("function {name} is not scalar"),
         };
-        // A definition may repeat an argument, so nested calls can grow exponentially.
-        if count_nodes(&result.expr) > MAX_EXPANDED_NODE_COUNT {
-            return Err(wrap_error(
-                ErrorKind::LimitExceeded,
-                format!("nested calls expand to over {MAX_EXPANDED_NODE_COUNT} operations"),
-            ));
-        }
         self.typer.find_constant_zone(result)
     }
 

@@ -13,8 +13,11 @@ use datafusion::sql::sqlparser::ast::{
     FunctionArg, Ident, Subscript, TrimWhereField, UnaryOperator, Value,
 };
 use itertools::Itertools;
+use shoal_core::ErrorKind;
+use shoal_functions::error::wrap_error;
 
 pub(super) use self::lambdas::Environment;
+use super::expression::functions::count_nodes;
 use super::scope::Clause;
 use super::{Binder, OutputColumn};
 use crate::dialects::Dialect;
@@ -22,11 +25,23 @@ use crate::parse::{get_packed_list, get_type_text};
 use crate::types::Bound;
 use crate::types::trino::{TrinoType, create_operand_error};
 
+/// The most nodes of one expression, with all copies of its operands.
+const MAX_NODE_COUNT: usize = 1 << 17;
 const NO_UNIT: CeilFloorKind = CeilFloorKind::DateTimeField(DateTimeField::NoDateTime);
 
 impl Binder<'_> {
-    /// Gives the outermost node of `expr` the meaning that it has in Trino.
+    /// Many constructs repeat an operand, so nesting them grows an expression exponentially.
     pub(super) fn bind_trino_expr(&mut self, expr: &Syntax) -> Result<Bound> {
+        let value = self.bind_trino_node(expr)?;
+        if count_nodes(&value.expr) > MAX_NODE_COUNT {
+            let message = format!("an expression expands to over {MAX_NODE_COUNT} operations");
+            return Err(wrap_error(ErrorKind::LimitExceeded, message));
+        }
+        Ok(value)
+    }
+
+    /// Gives the outermost node of `expr` the meaning that it has in Trino.
+    fn bind_trino_node(&mut self, expr: &Syntax) -> Result<Bound> {
         match expr {
             Syntax::Value(literal) => self.typer.bind_trino_literal(&literal.value),
             Syntax::TypedString(literal)

@@ -51,6 +51,23 @@ impl Typer {
         refuse_nan(self.call_postgres_aggregate("max", call)?.conform_to(result_type), "max")
     }
 
+    /// With `ORDER BY`, the entries have that order.
+    pub(super) fn bind_trino_map_agg(&self, mut call: AggregateCall) -> Result<Bound> {
+        let result_type = Map(
+            call.arguments[0].get_trino_type().into(),
+            call.arguments[1].get_trino_type().into(),
+        );
+        if call.order_by.is_empty() {
+            return Ok(self.call_postgres_aggregate("map_agg", call)?.conform_to(result_type));
+        }
+        call.arguments = vec![self.bind_trino_row(call.arguments)?];
+        call_trino_kernel(
+            "map_agg",
+            [self.call_postgres_aggregate("array_agg", call)?.expr],
+            result_type,
+        )
+    }
+
     /// Binds `min_by` or `max_by`, with or without a count.
     pub(super) fn bind_trino_extreme_row(&self, mut call: AggregateCall) -> Result<Bound> {
         let value_type = call.arguments[0].get_trino_type();

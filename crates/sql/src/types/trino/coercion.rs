@@ -26,6 +26,12 @@ pub(super) fn create_decimal_type(precision: u8, scale: u8) -> TrinoType {
     Decimal(precision.min(MAX_DECIMAL_PRECISION), scale)
 }
 
+/// Returns whether `value_type` has a row that stands for a geometry or a sketch.
+fn is_opaque(value_type: &TrinoType) -> bool {
+    matches!(value_type, Row(fields) if fields.iter().any(|it| it.0.as_ref().is_some_and(|it| it.starts_with('$'))))
+        || value_type.list_parts().into_iter().any(is_opaque)
+}
+
 impl Typer {
     /// Returns the narrowest type that both convert to implicitly.
     pub(crate) fn find_supertype(&self, left: &TrinoType, right: &TrinoType) -> Option<TrinoType> {
@@ -118,8 +124,8 @@ impl Typer {
     /// Gives a column of the statement's result exactly the Arrow type of its Trino type.
     pub(crate) fn convert_trino_result(&self, value: Bound) -> Result<Bound> {
         match value.get_trino_type() {
-            Row(fields) if fields[0].0.as_ref().is_some_and(|it| it.starts_with('$')) => {
-                Err(create_unsupported_error("a geometry in a result"))
+            trino_type if is_opaque(&trino_type) => {
+                Err(create_unsupported_error("a geometry or a sketch in a result"))
             }
             trino_type => self.convert_trino(value, &trino_type),
         }

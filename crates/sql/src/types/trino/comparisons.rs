@@ -82,7 +82,11 @@ impl Typer {
         let value_type = value.get_trino_type();
         let has_floats = list.iter().chain([&value]).any(|it| it.get_kind() == Kind::Float);
         if value_type.is_nested() || has_floats && !list.iter().all(|it| self.is_number(it)) {
-            let test = match value_type.is_nested() && list.len() > 1 {
+            // Trino compares a list of one distinct item by `=`.
+            let mut items = list.iter().map(|it| {
+                self.evaluate_constant(&it.expr).ok().flatten().map_or(it.expr.clone(), lit)
+            });
+            let test = match value_type.is_nested() && !items.all_equal() {
                 true => self.search_nested_list(value, list)?,
                 false => {
                     let tests = list

@@ -259,7 +259,7 @@ impl Typer {
         self.convert_trino(sum.conform_to(exact_type), &value_type)
     }
 
-    /// The zone of `start` decides the length of a day.
+    /// The zone of `start` decides the length of a day. Beyond milliseconds, Trino 434 counts in UTC.
     pub(super) fn bind_trino_date_diff(
         &self,
         name: &str,
@@ -268,7 +268,10 @@ impl Typer {
         let unit = self.expect_unit(name, unit, &start)?;
         let is_elapsed_time =
             self.get_literal_text(&unit).is_some_and(|it| TIME_UNITS.contains(&it));
-        if has_other_zone(&start) && !is_elapsed_time {
+        if has_other_zone(&start)
+            && !is_elapsed_time
+            && get_precision(&start).max(get_precision(&end)) <= 3
+        {
             return call_trino_kernel(
                 "date_diff",
                 [unit.expr, self.convert_to_pair(start)?.expr, end.expr],

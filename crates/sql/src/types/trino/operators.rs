@@ -1,5 +1,6 @@
 //! `+`, `-`, `*`, `/` and `%`.
 
+use arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::logical_expr::Operator::{self, Divide, Minus, Multiply, Plus};
 use datafusion::logical_expr::lit;
@@ -11,7 +12,7 @@ use super::coercion::{create_decimal_type, get_digits};
 use super::datetime::{get_precision, has_other_zone, split_zoned};
 use super::{call_trino_kernel, create_operand_error};
 use crate::types::numeric::apply_fixed_operator;
-use crate::types::{Bound, INTERVAL, Typer, list_exprs};
+use crate::types::{Bound, INTERVAL, TIMESTAMP, Typer, list_exprs};
 
 const MILLIS_PER_DAY: i64 = 86_400_000;
 
@@ -80,6 +81,11 @@ impl Typer {
                 let common = if common == Date { Timestamp(0) } else { common };
                 let operands =
                     [self.convert_trino(left, &common)?, self.convert_trino(right, &common)?];
+                let operands = operands.map(|it| match common {
+                    TimestampTz(..) => split_zoned(it).0,
+                    Time(_) => it.cast_to(&DataType::Int64).cast_to(&TIMESTAMP),
+                    _ => it,
+                });
                 call_trino_kernel("subtract_times", list_exprs(operands), IntervalDayToSecond)
             }
             _ => Err(create_error()),

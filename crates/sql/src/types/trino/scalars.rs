@@ -11,7 +11,7 @@ use shoal_functions::error::wrap_error;
 
 use super::TrinoType::{self, *};
 use super::coercion::{create_decimal_type, get_digits};
-use super::comparisons::refuse_nan;
+
 use super::datetime::get_precision;
 use super::literals::create_varchar;
 use super::{call_trino_kernel, create_operand_error};
@@ -77,15 +77,21 @@ impl Typer {
                 common,
             );
         }
+        if name == "greatest" && common.is_float() {
+            // Trino ignores NaN, as `least` does.
+            let negate = |value| self.bind_trino_sign(Operator::Minus, value);
+            return negate(
+                self.bind_trino_extremum("least", values.into_iter().map(negate).try_collect()?)?,
+            );
+        }
         let is_known = values
             .iter()
             .map(|it| it.expr.clone().is_not_null())
             .tree_reduce(|left, right| left.and(right));
-        let result = self
+        Ok(self
             .bind_extremum(name, values)?
             .conform_to(common)
-            .guard_with(is_known.unwrap_or(lit(true)));
-        if name == "greatest" { refuse_nan(result, name) } else { Ok(result) }
+            .guard_with(is_known.unwrap_or(lit(true))))
     }
 
     pub(super) fn bind_trino_substr(
