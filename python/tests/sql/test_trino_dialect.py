@@ -19,7 +19,9 @@ from shoal_trino.tables import write_warehouse
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     directory = tmp_path_factory.mktemp("lake")
     write_warehouse(directory)
-    with run_cluster(directory.as_uri(), node_count=2) as cluster:
+    with run_cluster(
+        directory.as_uri(), node_count=2, node_arguments=["--allow-writes"]
+    ) as cluster:
         yield cluster
 
 
@@ -77,6 +79,21 @@ def test_deep_expression_runs(cluster, template):
     sql = reduce(lambda operand, _: template.format(operand), range(100), "i")
     case = Case(f"SELECT {sql} FROM samples WHERE i = 1 LIMIT 1")
     assert fetch_answer(cluster.get_http_url(), case).rows == [[1]]
+
+
+def test_written_timestamp_is_in_the_session_zone(cluster):
+    def run_statement(sql: str) -> list:
+        answer = fetch_answer(cluster.get_http_url(), Case(sql, time_zone="Asia/Tokyo"))
+        assert answer.error is None
+        return answer.rows
+
+    run_statement(
+        "CREATE TABLE times AS SELECT from_iso8601_timestamp(input) AS t FROM samples LIMIT 0"
+    )
+    run_statement("INSERT INTO times VALUES TIMESTAMP '2026-01-01 09:00'")
+    run_statement("INSERT INTO times SELECT at_timezone(DATE '2026-01-02', max(zone)) FROM samples")
+    expected = [["2026-01-01 00:00:00.000000 UTC"], ["2026-01-01 15:00:00.000000 UTC"]]
+    assert run_statement("SELECT t FROM times ORDER BY t") == expected
 
 
 def test_setting_selects_the_dialect_on_the_postgresql_protocol(cluster):

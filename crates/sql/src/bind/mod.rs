@@ -105,6 +105,7 @@ impl<'a> Binder<'a> {
         {
             self.values_targets = targets.cloned();
         }
+        let is_written = query.get_write().is_some();
         let has_column_list = query.get_write().is_some_and(|it| !it.columns.is_empty());
         let mut query = if targets.is_some() {
             self.bind_written_query(tree)?
@@ -134,7 +135,13 @@ impl<'a> Binder<'a> {
                 .map(|(it, target)| self.typer.bind_assignment(it, target))
                 .try_collect()?,
             None => {
-                values.into_iter().map(|it| self.typer.convert_result_column(it)).try_collect()?
+                let convert = |value| match is_written {
+                    true => self
+                        .typer
+                        .convert_result_column(self.typer.convert_written_time(value, None)?),
+                    false => self.typer.convert_result_column(value),
+                };
+                values.into_iter().map(convert).try_collect()?
             }
         };
         let BoundQuery { plan, columns } = self.project_query(query, values)?;

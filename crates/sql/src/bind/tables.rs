@@ -84,7 +84,7 @@ impl Binder<'_> {
     pub(crate) fn bind_version(&mut self, clause: &VersionClause) -> Result<TableVersion> {
         let (VersionClause::Snapshot(operand) | VersionClause::Timestamp(operand)) = clause;
         let operand = self.bind_expr(operand)?;
-        let operand = self.typer.convert_version(operand)?;
+        let operand = self.typer.convert_to_instant(operand)?;
         raise_deferred_errors(&operand.expr)?;
         let sql_type = match clause {
             VersionClause::Snapshot(_) if Kind::from_type(operand.get_type()) == Kind::Text => {

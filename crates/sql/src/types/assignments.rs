@@ -11,6 +11,7 @@ use super::{Bound, Kind, SqlType, Typer};
 impl Typer {
     /// Applies the casts that PostgreSQL calls assignment casts.
     pub(crate) fn bind_assignment(&self, value: Bound, column: &Field) -> Result<Bound> {
+        let value = self.convert_written_time(value, Some(column))?;
         let target = SqlType::new(column.data_type().clone());
         let is_datetime = |kind| matches!(kind, Kind::Date | Kind::Timestamp | Kind::TimestampTz);
         let (from, to) = (value.get_kind(), target.kind);

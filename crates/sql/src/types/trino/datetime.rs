@@ -158,13 +158,32 @@ impl Typer {
         self.set_zone(instant, zone)
     }
 
-    /// Converts the operand of a time travel clause to the type that all dialects give it.
-    pub(crate) fn convert_version(&self, operand: Bound) -> Result<Bound> {
+    /// In Trino's dialect, converts a date or a timestamp to a plain instant.
+    pub(crate) fn convert_to_instant(&self, operand: Bound) -> Result<Bound> {
         match self.get_zoned_type(&operand.get_trino_type()) {
             Some(zoned_type) if self.dialect == Dialect::Trino && !operand.is_unknown() => {
                 Ok(split_zoned(self.convert_trino(operand, &zoned_type)?).0)
             }
             _ => Ok(operand),
+        }
+    }
+
+    /// Converts a date or a timestamp that a statement in Trino's dialect writes, to a `column` or to a new one.
+    pub(crate) fn convert_written_time(
+        &self,
+        value: Bound,
+        column: Option<&Field>,
+    ) -> Result<Bound> {
+        let source = value.get_trino_type();
+        match column.map_or(source.clone(), TrinoType::from_field) {
+            _ if self.dialect != Dialect::Trino
+                || !matches!(source, Date | Timestamp(_) | TimestampTz(..)) =>
+            {
+                Ok(value)
+            }
+            TimestampTz(..) => self.convert_to_instant(value),
+            target @ (Date | Timestamp(_)) => self.convert_trino(value, &target),
+            _ => Ok(value),
         }
     }
 
