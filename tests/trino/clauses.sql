@@ -26,6 +26,8 @@ WITH RECURSIVE t (n, d) AS (VALUES (1, DATE '2026-01-01') UNION ALL SELECT n + 1
 SELECT 'a' UNION SELECT 'bcd' EXCEPT SELECT NULL ORDER BY 1;
 SELECT id, item.sku, item, charges, tags, (SELECT max(s) FROM samples), filter(ARRAY[item], x -> x.quantity > 2)[1].sku FROM samples WHERE item.quantity > 2 ORDER BY id LIMIT 2;
 SELECT count(*) FROM samples FOR TIMESTAMP AS OF TIMESTAMP '2020-01-01 00:00:00 UTC';
+SELECT count_if(f / f > 0), count_if(f / f <> 1), count_if(r / r >= r), count_if(1 <= f / f), count_if(floor(f / f) = 1) FROM samples;
+SELECT floor(weight_kg / 5000) * -5000, count(*) FROM shipments WHERE weight_kg >= 10 AND 100 - weight_kg > -15000 GROUP BY 1 ORDER BY 1;
 -- Errors.
 SELECT CAST(' 1' AS integer);
 SELECT CAST(123 AS varchar(2));

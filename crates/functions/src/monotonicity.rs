@@ -142,6 +142,14 @@ fn find_disorder(call: &ScalarFunctionExpr, operand_index: usize) -> Option<Diso
             0,
         )
         | ("pg.date_bin", 1) => Disorder::None,
+        // Zero as a factor or a divisor can give NaN.
+        ("pg.trino_float", 0 | 1)
+            if get_literal(&call.args()[1 - operand_index])
+                .is_some_and(|it| matches!(it, ScalarValue::Float64(Some(it)) if *it != 0.0))
+                && matches!((get_text(2)?, operand_index), ("+" | "-" | "*", _) | ("/", 0)) =>
+        {
+            Disorder::None
+        }
         ("pg.numeric_divide", 0) => Disorder::Rounding,
         ("pg.trino_date_trunc" | "pg.trino_from_local", 0) => {
             in_zone(parse_zone(&Zone::parse(get_text(1)?).ok()?.get_posix_name()).ok()?)

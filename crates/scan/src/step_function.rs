@@ -21,7 +21,7 @@ pub(crate) fn find_step_disorder(
     let (mut node, mut is_rounded, mut disorder) = (expression, false, Disorder::None);
     while let Some((operand, step_disorder)) = find_monotonic_operand(node, schema) {
         is_rounded |= match node.downcast_ref().map(ScalarFunctionExpr::name) {
-            Some(name) => name.ends_with("floor") || name.starts_with("pg.date_"),
+            Some(name) => name.ends_with("floor") || name.contains("date_"),
             None => node.data_type(schema).is_ok_and(|it| it == DataType::Date32),
         };
         match step_disorder {

@@ -85,6 +85,11 @@ pub(super) const KERNELS: &[Kernel] = &[
     Kernel::new("pg.trino_reduce", reduce_lists),
 ];
 
+/// Returns whether `expr` applies a lambda.
+pub fn is_call(expr: &Expr) -> bool {
+    KERNELS.iter().any(|kernel| kernel.is_called_by(expr))
+}
+
 /// Serialises `body`, which reads only the columns `fields`.
 pub fn encode_body(body: Expr, fields: Vec<Field>) -> Result<Expr> {
     let schema = Arc::new(DFSchema::try_from(Schema::new(fields))?);

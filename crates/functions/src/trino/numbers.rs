@@ -136,12 +136,12 @@ pub(crate) fn find_float_function(name: &str) -> fn(f64, f64) -> f64 {
         "atan" => |x, _| x.atan(),
         "atan2" => f64::atan2,
         "cbrt" => |x, _| x.cbrt(),
-        "ceil" => |x, _| x.ceil(),
+
         "cos" => |x, _| x.cos(),
         "cosh" => |x, _| x.cosh(),
         "degrees" => |x, _| x.to_degrees(),
         "exp" => |x, _| x.exp(),
-        "floor" => |x, _| x.floor(),
+
         "ln" => |x, _| x.ln(),
         "log10" => |x, _| x.log10(),
         "radians" => |x, _| x.to_radians(),

@@ -1,9 +1,11 @@
 //! Comparisons. In Trino 434, NaN is neither equal to, less than nor greater than anything.
 
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, Operator, lit};
 use itertools::Itertools;
 use shoal_functions::foreign;
+use shoal_functions::trino::lambdas;
 
 use super::TrinoType::*;
 use super::{call_trino_kernel, split_zoned};
@@ -102,7 +104,7 @@ impl Typer {
         self.bind_in_list(list.remove(0), list, is_negated)
     }
 
-    /// Trino looks a row or an array up among the constants that hold no NULL, and compares it with the
+    /// Trino looks a row or an array up among the constants that hold no NULL and no lambda, and compares it with the
     /// other items. If there are none, a value that holds a NULL gives NULL.
     fn search_nested_list(&self, value: Bound, list: Vec<Bound>) -> Result<Expr> {
         let compare = |left: &Bound, right: &Bound| {
@@ -110,7 +112,9 @@ impl Typer {
         };
         let (mut lookups, mut comparisons) = (Vec::new(), Vec::new());
         for item in &list {
-            match self.evaluate_constant(&compare(item, item)?)? == Some(true.into()) {
+            let has_lambda = item.expr.exists(|it| Ok(lambdas::is_call(it)))?;
+            match !has_lambda && self.evaluate_constant(&compare(item, item)?)? == Some(true.into())
+            {
                 true => lookups.push(compare(&value, item)?.is_true()),
                 false => comparisons.push(compare(&value, item)?),
             }
@@ -170,7 +174,9 @@ impl Typer {
             Operator::Eq | Operator::NotEq if !is_constant(&left.expr) => (&right, &left),
             _ => (&left, &right),
         };
-        let mut is_unordered = call_builtin("isnan", vec![suspect.expr.clone()]);
+        // Unlike `isnan`, a comparison is evaluated on the codes of a column.
+        let infinity = Bound::from_value(f64::INFINITY.into()).cast_to(suspect.get_type());
+        let mut is_unordered = self.bind_comparison(suspect.clone(), Operator::Gt, infinity)?.expr;
         if other.expr.as_literal().is_none_or(ScalarValue::is_null) {
             is_unordered = is_unordered.and(other.expr.clone().is_not_null());
         }
