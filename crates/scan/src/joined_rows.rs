@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use datafusion::common::{Result, Statistics};
-use shoal_vector::{Selection, Vector};
+use shoal_vector::{PackedVector, Selection};
 
 use crate::cache::{FileKey, RowGroupKey, compute_hash};
 use crate::fragment_cache::hash_split;
@@ -15,7 +15,7 @@ impl Segment {
     /// Creates a segment that no scan has read. Expressions over it are cached under `cache_key`,
     /// which must determine the values that each column of the table has in it.
     pub fn from_columns(
-        columns: Vec<Vector>,
+        columns: Vec<impl Into<PackedVector>>,
         selection: Selection,
         cache_key: Option<u128>,
     ) -> Self {

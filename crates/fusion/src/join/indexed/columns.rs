@@ -9,7 +9,8 @@ use datafusion::execution::memory_pool::MemoryReservation;
 use futures::TryStreamExt;
 use itertools::Itertools;
 use shoal_scan::{ScanContext, Split};
-use shoal_vector::{Code, CodedVector, Values, Vector, with_codes};
+use shoal_vector::loops::fold_values;
+use shoal_vector::{Code, CodedVector, Codes, PackedVector, Values, Vector, with_codes};
 
 use super::matching::JoinIndex;
 use super::{IndexedJoin, compute_cache_key, read_stored_segments};
@@ -24,7 +25,7 @@ pub(super) struct JoinedSplit {
     pub(super) cache_key: u128,
     pub(super) index: Arc<JoinIndex>,
     /// For each column of the build scan, unless the query does not read it.
-    columns: Vec<Option<Arc<Vec<Vector>>>>,
+    columns: Vec<Option<Arc<Vec<PackedVector>>>>,
     /// The ascending indices of the build rows that are deleted.
     deleted_rows: Option<Arc<Vec<Vec<u32>>>>,
 }
@@ -49,7 +50,7 @@ impl JoinedSplit {
             let gathered =
                 Box::pin(gather_columns(join, context, split, &index, &missing, reservation));
             for (column, vectors) in missing.iter().copied().zip(gathered.await?) {
-                let memory_bytes = vectors.iter().map(Vector::get_memory_bytes).sum();
+                let memory_bytes = vectors.iter().map(|it| it.measure_unshared_bytes(None)).sum();
                 let vectors = Arc::new(vectors);
                 context.insert_join_tables(compute_key(column), vectors.clone(), memory_bytes);
                 columns[column] = Some(vectors);
@@ -63,11 +64,11 @@ impl JoinedSplit {
     }
 
     /// Returns the columns of the build scan for one part. Those that are not read have no type.
-    pub(super) fn list_columns(&self, part_index: usize) -> Vec<Vector> {
+    pub(super) fn list_columns(&self, part_index: usize) -> Vec<PackedVector> {
         let row_count = self.index.parts[part_index].build_rows.get_count();
-        let get_vector = |column: &Option<Arc<Vec<Vector>>>| match column {
+        let get_vector = |column: &Option<Arc<Vec<PackedVector>>>| match column {
             Some(vectors) => vectors[part_index].clone(),
-            None => Vector::Plain(Arc::new(NullArray::new(row_count))),
+            None => Vector::Plain(Arc::new(NullArray::new(row_count))).into(),
         };
         self.columns.iter().map(get_vector).collect()
     }
@@ -144,7 +145,7 @@ async fn gather_columns(
     index: &JoinIndex,
     column_indices: &[usize],
     reservation: &MemoryReservation,
-) -> Result<Vec<Vec<Vector>>> {
+) -> Result<Vec<Vec<PackedVector>>> {
     let (scan, reservation) =
         (join.scan.scan_stored_rows(column_indices, [split], None)?, reservation.new_empty());
     let (first, last) = index.build_positions.clone().into_inner();
@@ -170,9 +171,9 @@ async fn gather_columns(
         let parts = index.parts.iter().map(|part| {
             check_preemption()?;
             let rows = with_codes!(&part.build_rows, |rows| {
-                shoal_vector::loops::map_values(rows, |row| row.widen() + offset)
+                Codes::from_values(rows, last - first + offset, move |row| row.widen() + offset)
             });
-            compact_vector(source.take_rows(&rows.into())?)
+            Ok(PackedVector::pack(&compact_vector(source.take_rows(&rows)?)?))
         });
         parts.collect()
     };
@@ -181,19 +182,37 @@ async fn gather_columns(
 
 /// Returns `vector` in its narrowest form, and without the strings of other rows.
 fn compact_vector(vector: Vector) -> Result<Vector> {
-    match &vector {
-        Vector::Coded(CodedVector { values: Values::Floats(_), .. }) => return Ok(vector),
-        Vector::Coded(CodedVector { values: Values::Strings(strings), codes, .. })
-            if strings.len() * MIN_ROWS_PER_ENTRY <= codes.get_count() =>
-        {
-            return Ok(vector);
-        }
-        _ => {}
-    }
-    Ok(match Vector::from_array(&vector.to_array()?) {
+    let vector = match vector {
+        Vector::Coded(coded) => match &coded.values {
+            &Values::Integers { base } => Vector::Coded(narrow_integers(coded, base)),
+            Values::Strings(it) if it.len() * MIN_ROWS_PER_ENTRY > coded.codes.get_count() => {
+                Vector::from_array(&Vector::Coded(coded).to_array()?)
+            }
+            _ => Vector::Coded(coded),
+        },
+        plain => plain,
+    };
+    Ok(match vector {
         Vector::Plain(ref array) if let Some(strings) = array.as_string_view_opt() => {
             Vector::Plain(Arc::new(strings.gc()))
         }
         vector => vector,
+    })
+}
+
+/// Returns `vector` with the bounds of its own rows, by which filters decide whole parts.
+fn narrow_integers(vector: CodedVector, base: i64) -> CodedVector {
+    with_codes!(&vector.codes, |codes| {
+        // NULL wraps around to the greatest number.
+        let offset =
+            fold_values(codes, u64::MAX, |min, code| min.min(code.widen().wrapping_sub(1)));
+        if offset == u64::MAX {
+            return vector;
+        }
+        let max_code = fold_values(codes, 0, |max, code| code.widen().max(max)) - offset;
+        let codes =
+            Codes::from_values(codes, max_code, move |code| code.widen().saturating_sub(offset));
+        let values = Values::Integers { base: base.wrapping_add_unsigned(offset) };
+        CodedVector { codes, max_code, values, ..vector }
     })
 }
