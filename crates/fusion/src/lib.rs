@@ -83,6 +83,8 @@ impl FusedPipeline {
         context: &Arc<TaskContext>,
     ) -> Result<Self> {
         let program = Program::compile(plan)?;
+        // Such a pipeline may be one of several parts of the fragment, each with other attributes.
+        let cache_key = cache_key.filter(|_| !matches!(program.root, Root::Rows(_)));
         let reservation = MemoryConsumer::new("fused join tables").register(context.memory_pool());
         let scan = ScanContext::find(context)?;
         if let Some(tables) = cache_key.and_then(|key| scan.get_join_tables(key)) {

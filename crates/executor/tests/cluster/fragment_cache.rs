@@ -29,7 +29,7 @@ fn create_tables() -> Tables {
 
 /// Runs the scan stage of `sql` as one batch of each of several queries. Returns the last one's
 /// result, and the number of splits for which the first reused a result.
-async fn run_repeatedly(
+pub(crate) async fn run_repeatedly(
     cluster: &mut Cluster,
     tables: &Tables,
     sql: &str,

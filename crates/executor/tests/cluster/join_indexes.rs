@@ -6,8 +6,9 @@ use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringViewAr
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use shoal_planner::{JoinIndexes, SplitOptions, plan_stages};
+use shoal_planner::{JoinIndexes, SplitOptions, plan_stages, split_plan};
 
+use crate::fragment_cache::run_repeatedly;
 use crate::harness::Cluster;
 use crate::tables::Tables;
 
@@ -179,4 +180,18 @@ async fn index_is_chosen_only_for_large_tables_with_clustered_keys() {
         let actual = (stages.contains("by join index"), stages.contains("if stage"));
         assert_eq!(actual, expected, "{sql}\n{stages}");
     }
+}
+
+/// The stage is fused and falls back at its hot key. Then its first two joins are fused by themselves.
+#[tokio::test]
+async fn part_of_a_recurring_stage_does_not_take_the_tables_of_the_whole() {
+    let (mut cluster, tables) = (Cluster::start(), create_tables());
+    let sql = "select max(s.v / 7), sum(t.v), sum(b.v) from children a \
+               left join small s on s.id + 1 = a.v + 1 left join twins t on t.id = a.id \
+               left join children b on b.id = a.id and b.v < 9 where a.v < 9";
+    let query = tables.plan_query(sql).await;
+    let graph = split_plan(query.plan, &query.schema, &SplitOptions::default()).unwrap();
+    let expected = cluster.run_graph(&graph).await.unwrap().join(",");
+    let options = SplitOptions { join_indexes: JoinIndexes::Forced, ..SplitOptions::default() };
+    assert_eq!(run_repeatedly(&mut cluster, &tables, sql, &options).await.0, expected);
 }
