@@ -8,6 +8,7 @@ import os
 from contextlib import ExitStack
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
+from functools import partial
 from random import Random
 
 import psycopg
@@ -101,10 +102,12 @@ class Lake:
             update.update_column("x", LongType())
             update.add_column(f"extra_{len(table.schema().fields)}", StringType())
 
-    def apply_change(self):
-        changes = [self.append_rows, self.delete_rows, self.swap_columns, self.widen_table]
-        changes += [self.append_rows, self.replace_tables, self.replace_view]
-        self.random.choice(changes)(self.random.choice(SETTINGS["search_path"]))
+    def list_changes(self):
+        """Return each kind of change for each namespace, in random order."""
+        kinds = [self.append_rows, self.delete_rows, self.swap_columns, self.widen_table]
+        kinds += [self.replace_tables, self.replace_view]
+        changes = [partial(kind, it) for kind in kinds for it in SETTINGS["search_path"]]
+        return self.random.sample(changes, len(changes))
 
 
 def fetch_answer(connection, settings, sql, parameters):
@@ -133,7 +136,7 @@ def test_reuse_changes_no_answer(binary_directory, tmp_path, monkeypatch, argume
                 {it: stack.enter_context(connect_postgres(node, it)) for it in USERS}
             )
         history = []
-        for _ in range(14):
+        for apply_change in [*lake.list_changes(), lambda: None]:
             for pattern in random.sample(QUERIES, 5):
                 for _ in range(5):
                     sql = pattern
@@ -148,7 +151,7 @@ def test_reuse_changes_no_answer(binary_directory, tmp_path, monkeypatch, argume
                 user = random.choice(list(USERS))
                 expected, actual = (fetch_answer(it[user], *query) for it in connections)
                 assert actual == expected, (user, query)
-            lake.apply_change()
+            apply_change()
         assert get_metric(node, 'shoal_plan_template_lookups_total{outcome="hit"}') > 50
         assert (get_metric(node, "shoal_queries_shared_total") > 50) == (not arguments)
 
