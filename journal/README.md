@@ -29,6 +29,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Fusing the shapes that dashboard tools write](fused-shapes.md)
 - [Fuzzing](fuzzing.md)
 - [Reading Iceberg metadata](iceberg-metadata.md)
+- [Running identical queries once](identical-queries.md)
 - [Containing a careless query](isolation.md)
 - [Joins chosen at run time, and joins without a shuffle](join-execution.md)
 - [Join planning, windows and sorts](join-planning.md)
@@ -41,6 +42,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A `numeric` with a scale for each value](numeric.md)
 - [A fair comparison with Trino and DuckDB](peer-comparison.md)
 - [Which claims about rows a plan may rely on](plan-properties.md)
+- [Plan templates](plan-templates.md)
 - [Giving DataFusion's SQL PostgreSQL's meaning](postgresql-semantics.md)
 - [Conformance of the client protocols](protocol-conformance.md)
 - [The query log: each row once](query-log.md)
