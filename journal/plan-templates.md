@@ -32,7 +32,7 @@ only if filling it gives exactly that plan, for the values of its second query.
 
 | Slot | Forms without a template |
 |---|---|
-| `Placeholder` | 14 of 68: the optimiser extracts it as a common subexpression, and expands `NOT IN ($1, $2)` but not `NOT IN (1, 2)` |
+| `Placeholder` | About 14 of 68: the optimiser extracts it as a common subexpression, and expands `NOT IN ($1, $2)` but not `NOT IN (1, 2)` |
 | `ScalarVariable`, with short lists padded to four items | 1 |
 
 Equal constants share a slot. Otherwise `GROUP BY` keys and conditions inferred through joins would stop matching.
@@ -43,7 +43,7 @@ Equal constants share a slot. Otherwise `GROUP BY` keys and conditions inferred 
 |---|---|---|
 | None | | 9.4% |
 | The whole encoding | 26% | 7.2%: the scan stages have constants, and cost the most |
-| The encoding without scans and predicates | 81% in 21 rounds | 6.3%, of which 1.3 for first uses |
+| The encoding without scans and predicates | 83% in 21 rounds | 6.3%, of which 1.3 for first uses |
 
 DataFusion gave each top-N sort and each `min` or `max` a dynamic filter with a unique ID, which had to be removed from the encoding.
 It also skips the converter for the inputs of an extension node, which first left scans in the templates.
