@@ -11,6 +11,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One binder instead of markers around `SqlToRel`](binder.md)
 - [Second copies in a full cache](cache-capacity.md)
 - [Shortening the catalog check](catalog-check.md)
+- [The table cache when data exceeds memory](cache-tiers.md)
 - [Catalogs and vended credentials](catalogs.md)
 - [The claim protocol](claim-protocol.md)
 - [Reading data that is not cached](cold-reads.md)
@@ -72,5 +73,6 @@ Each file records one design decision: the problem, the options with their numbe
 - [Refusals with half of the CPU idle](uneven-load.md)
 - [Grants that survive the deletion of the last `tables` key](unsafe-defaults.md)
 - [Changing users without a restart](users.md)
+- [Value indexes](value-indexes.md)
 - [Views](views.md)
 - [Zones and pools](zones.md)

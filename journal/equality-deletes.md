@@ -13,4 +13,13 @@ At `7cca302`, 1,200 delete files were decoded 638,659 times on three nodes.
 
 **Result.** Twelve commits cause twelve decodings (`test_each_equality_delete_file_is_decoded_once`). The run with 1,200 commits was not repeated.
 
-**Limits.** Simultaneous queries at different snapshots may both decode a new file. A group that exceeds the cache is decoded again for each new data file.
+**Masks.** After each commit, every row of the partition was still tested against the new keys, at about 20 ns. Now the last 16,384 keys are
+looked up in a [value index](value-indexes.md) of a key column, and only those rows are tested, which also serves hashed and composite keys.
+A partition's position delete files are extended in the same way as its keys. CPU ms of `count(*), sum(n)` over 2 million rows on one node, with 50 keys in each file; one run, with medians of nine upserts:
+
+| Delete files | Cold | After an upsert | The same without indexes | Without a commit |
+|---|---|---|---|---|
+| 400 | 263 | 12.9 | 37.9 | 7.9 |
+| 4,000 | 861 | 19.3 | 37.2 | 12.8 |
+
+**Limits.** Every query's plan lists and hashes its delete files, which takes about 1 ms for each 700. Simultaneous queries at different snapshots may both decode a new file. A group that exceeds the cache is decoded again for each new data file.

@@ -34,7 +34,9 @@ MODES = {
     "no-pruning-or-caches": Mode(switches=("no-pruning", "no-caches")),
     "warm-caches": Mode(node_count=1, run_count=3),
     "disk-cache": Mode(node_count=1, has_disk_cache=True),
-    "no-fusion": Mode(node_count=2, switches=("no-fusion", "no-direct-decoding")),
+    "no-fusion": Mode(
+        node_count=2, switches=("no-fusion", "no-direct-decoding", "no-value-indexes")
+    ),
     "checked-claims": Mode(node_count=2, switches=("check-claims",)),
     "duplicate-tasks": Mode(switches=("duplicate-tasks",)),
     "forced-skew": Mode(switches=("force-skew", "shuffle-joins")),

@@ -1,0 +1,64 @@
+# Value indexes
+
+**Problem.** At `7cca302`, one small shipper's 21 events cost a scan of 46 million rows, because files are in time order. A `portal`
+query took 0.58 CPU-seconds. The figures below are CPU times on a busy machine, so only paired ones compare.
+
+## The index
+
+| Option | Bytes a row | Outcome |
+|---|---|---|
+| A Bloom filter for each row group | 1.3 | Not built. Every row group has most tenants |
+| Sorted keys, offsets and rows | 5 for tenants, 12 for unique IDs, more for strings | Not built |
+| A copy of each column in the key's order | All columns twice | Not built: other dashboards read the same columns in time order |
+| **Buckets of 32-bit entries, each with a row and the low bits of its slot** | At most 4.5 | Chosen |
+
+A slot has up to 29 bits. For integers within that range it is the offset, so the index is exact and the key column need not be
+cached for one value. Otherwise it is a hash, and a lookup in a million rows has a false match once in 500. The consumer applies its filter anyway.
+Two passes of a radix sort build it. A node builds on a column's second lookup, in at most half of one thread's time.
+
+## Segments
+
+An index that only narrows each segment's selection leaves the operators' fixed cost of several microseconds for each of the
+4,900 segments of the dense lake's events. The median tenant has 19 rows in each. So the matches of many row groups are *gathered* into one
+segment, and a column is copied only when it is read, and only in the rows that earlier conditions left. Such a segment has no cached
+derived columns. Where over a sixteenth of the rows match, as for the largest tenant, the scan is as before.
+
+**Roofline.** A gathered value is one cache miss, 6 to 10 ns when misses overlap. The mean tenant apart from the largest has 0.35% of the rows: on
+the lake below, 33,000 shipments, or about 1.5 ms for six columns. Gathering took 9% of a query's 23 ms in a profile, and opening row groups 5%.
+
+## Figures
+
+The portal's pages, one query at a time without commits, on one node of 4 threads and 12 GiB, with `--mixed --days 5 --shipments 9375000`. Each run has
+503 queries after 90 pages of warm-up, and their answers agreed. The later build also has join indexes, plan templates and the short path, so only the switch isolates the indexes.
+
+| Mean CPU ms in two alternating runs | All tenants | Without the largest | The largest |
+|---|---|---|---|
+| `7cca302` | 53.4, 63.1 | 44.7, 54.0 | 171, 186 |
+| With `no-value-indexes` | 27.9, 27.8 | 24.3, 24.1 | 76, 77 |
+| With indexes | 18.4, 18.7 | 15.6, 15.8 | 56, 57 |
+
+A lookup in one file costs about 9 ms outside the scan, which is the floor. On the daily cluster under `full`, with 11 GiB a node and before packing, a portal query
+still took 77 to 133 ms of compute, because the caches were too small.
+
+**What failed.** The first version gained nothing: 54 ms against 53. The working set just exceeded the cache's 35%, the indexes added a fifth to it,
+and 9,000 of them were built where 1,800 exist. See [the cache's size](cache-tiers.md).
+
+One panel of a tenant with 2,000 rows, in 40 files on one node; three rounds of 50 queries:
+
+| Other tenants' rows | 4 million | 40 million | Ratio |
+|---|---|---|---|
+| Without indexes, CPU ms | 17.5, 16.6, 18.8 | 48.9, 47.3, 47.6 | 2.5 to 2.9 |
+| With | 14.1, 12.0, 12.9 | 13.0, 11.8, 13.7 | 0.9 to 1.1 |
+
+## Top-N
+
+A fused top-N passes its current last key to its scan, which reads the row groups with the best bounds first. The bound belongs to one run of one batch,
+because partial results are cached by their files. The first gathered segments are small, so that a bound exists early.
+The largest tenant's latest 20 events take 15 ms. The bound's own gain was not isolated.
+
+## What remains
+
+- Tasks are still created for files without the value. A driver would need a filter for each file, 2 bytes a row, from the nodes that have the indexes.
+- With the columns on disk, a small tenant's panel restores whole columns. It needs copies in the index's order there, with a checksum for each block.
+- Indexes are not written to disk: one is built again from its column.
+- A compaction's file is indexed only after two queries have asked for it.
