@@ -44,6 +44,7 @@ def test_messages_match_postgres(connection, postgres_dsn, options):
         ("COPY (SELECT 1) TO 'out.csv'", "25006"),
         ("COPY t FROM STDIN", "25006"),
         ("COPY (DELETE FROM t RETURNING *) TO STDOUT", "25006"),
+        ("COPY (INSERT INTO t VALUES (1)) TO STDOUT", "25006"),
         ("COPY t TO STDOUT", "42P01"),
         ("COPY () TO STDOUT", "0A000"),
         ("COPY TO STDOUT", "0A000"),

@@ -88,7 +88,9 @@ def test_partitions_and_bounds_are_those_that_pyiceberg_computes(cluster, connec
         value = None if bound is None else from_bytes(source_type, bound)
         assert file.null_value_counts[1] == (value is None)
         for index, field in enumerate(table.spec().fields):
-            assert file.partition[index] == field.transform.transform(source_type)(value), field
+            actual = file.partition[index]
+            actual = actual.bytes if isinstance(actual, UUID) else actual
+            assert actual == field.transform.transform(source_type)(value), field
     assert sorted(table.scan("c0 IS NOT NULL").to_arrow()["c0"].to_pylist()) == values
     for value in values:
         condition = " AND ".join(f"c{index} = %(v)s::{type_name}" for index in range(len(fields)))

@@ -3,7 +3,7 @@
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use shoal_core::{Error, ErrorKind, Result};
 
-use super::{create_unsupported_error, limits, parse_statement};
+use super::{commands, create_unsupported_error, limits, parse_statement};
 use crate::dialects::Dialect;
 use crate::{CopyFormat, CopyOptions, Statement};
 
@@ -20,11 +20,12 @@ pub(super) fn parse_copy(
     }
     let Some(target_index) = tokens.windows(2).rposition(is_target) else { return Ok(None) };
     limits::check_bracket_depth(tokens)?;
-    if let Some(source) = convert_source(&tokens[1..target_index])
-        && let Statement::Query(query) = parse_statement(&source, text, dialect)?
-    {
-        let options = parse_options(&tokens[target_index + 2..])?;
-        return Ok(Some(Statement::Copy { query, options }));
+    if let Some(source) = convert_source(&tokens[1..target_index]) {
+        commands::refuse_writing_keyword(&source[0].token)?;
+        if let Statement::Query(query) = parse_statement(&source, text, dialect)? {
+            let options = parse_options(&tokens[target_index + 2..])?;
+            return Ok(Some(Statement::Copy { query, options }));
+        }
     }
     Err(create_unsupported_error("COPY of anything but a table or a query in parentheses"))
 }
