@@ -60,6 +60,13 @@ SELECT regexp_extract('a@b.c', '(?<=@).*'), regexp_replace('1234567', '(\d)(?=(\
 SELECT combinations(ARRAY[1, 2, 3, 4], 2), wilson_interval_lower(5, 10, 1.96), wilson_interval_upper(0, 3, 1), format_datetime(TIMESTAMP '2026-07-01 00:00 Europe/Berlin', 'z');
 SELECT skewness(i), kurtosis(f), map_keys(map_agg(k, id ORDER BY id DESC)) FROM samples;
 SELECT cardinality(merge(ids)), cardinality(approx_set(k)), approx_percentile(k, weight, 0.9) FROM (SELECT k, approx_set(i) AS ids, count(*) AS weight FROM samples GROUP BY k);
+SELECT json_object('id': 1, 'origin': 'x', 'revenue' VALUE 1.50, 'd' VALUE DATE '2026-01-01', 'f': 1e0, 'n': NULL, 'zz': true), json_array(1, NULL, 'a', 1.50), json_object(), json_array();
+SELECT json_object('id': id, 'text': s, 'price': price, 'f': f, 'r': r, 'at': local_at) FROM samples ORDER BY id LIMIT 4;
+SELECT d, json_value(d, 'lax $.a' DEFAULT 'N' ON EMPTY), json_value(d, 'strict $.b' DEFAULT 'N' ON EMPTY DEFAULT 'E' ON ERROR), json_value(d, 'lax $.d' DEFAULT 'E' ON ERROR), json_value(d, 'lax $.b' RETURNING int DEFAULT 0 ON ERROR)
+FROM (SELECT DISTINCT document AS d FROM samples) ORDER BY d;
+SELECT format('%s %s %s %s %.2f', day, local_at, at_timezone(created_at, zone), r, r), format('%1$tF %1$tT %1$tB %1$tb %1$tA %1$ta %1$te %1$ty %1$tj %2$tY/%2$tm/%2$td', created_at, day) FROM samples WHERE id < 12 AND created_at IS NOT NULL ORDER BY id;
+SELECT soundex('Tymczak'), soundex('Ashcraft'), soundex('Pfister'), soundex(''), soundex('1 a-b'), luhn_check('79927398713'), luhn_check('12'), normal_cdf(1, 2, 3), cosine_similarity(MAP(ARRAY['a', 'b'], ARRAY[1e0, 2e0]), MAP(ARRAY['a'], ARRAY[3e0]));
+SELECT value_at_quantile(tdigest_agg(x), 0.5), values_at_quantiles(tdigest_agg(x), ARRAY[0.1, 0.9]), value_at_quantile(qdigest_agg(x), 0.5) FROM (VALUES 1, 2, 3, 4) AS t (x);
 -- zone: America/Los_Angeles
 SELECT at_timezone(created_at, zone), created_at AT TIME ZONE INTERVAL '-90' MINUTE, with_timezone(local_at, 'Asia/Tokyo'), from_unixtime(id), from_unixtime(id, 'UTC'), from_unixtime(id, 1, 30), to_unixtime(local_at),
        to_iso8601(day), to_iso8601(local_at), to_iso8601(created_at), from_iso8601_date('2026-03-01'), from_iso8601_timestamp('2026-03-01T10:00'), from_iso8601_timestamp('2026-03-01T10:00:00.1234Z'), current_timezone()

@@ -84,6 +84,11 @@ fn apply_pattern(
     })
 }
 
+/// Formats a timestamp with or without a zone by a `pattern` of Joda-Time.
+pub(super) fn format_by_pattern(pattern: &str, value: &Value) -> Result<String> {
+    Ok(format_timestamp(&parse_joda_pattern(pattern)?, value)?.as_text().to_owned())
+}
+
 fn parse_joda_pattern(pattern: &str) -> Result<Vec<Item>> {
     let (mut items, mut is_in_quotes) = (Vec::new(), false);
     for (count, character) in pattern.chars().dedup_with_count() {

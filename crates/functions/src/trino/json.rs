@@ -53,6 +53,39 @@ pub(super) const KERNELS: &[Kernel] = &[
             element => element.copied().and_then(get_scalar_text),
         }
     }),
+    // `(key, json, …)`. The members have the order of Java's `HashMap`.
+    define_kernel!(
+        "json_object",
+        nullable | values | {
+            let members = values.chunks(2).map(|it| {
+                (it[0].as_text(), if it[1].is_null() { "null" } else { it[1].as_text() })
+            });
+            if values.iter().step_by(2).any(Value::is_null)
+                || !members.clone().map(|it| it.0).all_unique()
+            {
+                return Err(create_unsupported_error("json_object with a NULL or a repeated key"));
+            }
+            let bucket_count = (members.len() * 4).div_ceil(3).next_power_of_two().max(16) as u32;
+            let find_bucket = |member: &(&str, &str)| {
+                let hash = member
+                    .0
+                    .encode_utf16()
+                    .fold(0_u32, |hash, unit| hash.wrapping_mul(31).wrapping_add(unit.into()));
+                (hash ^ hash >> 16) % bucket_count
+            };
+            format_object(
+                members.sorted_by_key(find_bucket).map(|it| Ok((it.0.to_owned(), it.1.to_owned()))),
+            )?
+        }
+    ),
+    define_kernel!(
+        "json_array",
+        nullable
+            | values
+            | format_array(
+                values.iter().filter(|it| !it.is_null()).map(|it| Ok(it.as_text().to_owned()))
+            )?
+    ),
     // `(text, SQL/JSON path) -> array(json)`: the items, or NULL after an error.
     define_kernel!(
         "json_items",

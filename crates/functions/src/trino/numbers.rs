@@ -140,6 +140,7 @@ pub(crate) fn find_float_function(name: &str) -> fn(f64, f64) -> f64 {
         "cos" => |x, _| x.cos(),
         "cosh" => |x, _| x.cosh(),
         "degrees" => |x, _| x.to_degrees(),
+        "erfc" => |x, _| libm::erfc(x),
         "exp" => |x, _| x.exp(),
 
         "ln" => |x, _| x.ln(),

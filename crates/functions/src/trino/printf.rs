@@ -7,18 +7,24 @@ use itertools::Itertools;
 use num_bigint::BigUint;
 use regex_automata::meta::Regex;
 
+use super::date_patterns::format_by_pattern;
 use super::encodings::find_group;
 use super::formatting::{format_decimal, format_java_float};
 use super::value::Value;
 use super::{create_argument_error, create_unsupported_error};
 use crate::Kernel;
+use crate::calendar::MICROS_PER_SECOND;
 use crate::result_size::check_allocation;
 
 static SPECIFIER: LazyLock<Regex> = LazyLock::new(|| {
-    let pattern = r"^(?<all>(?:(?<position>[0-9]+)\$)?(?<flags>[-+ 0,(]*)(?<width>[0-9]*)(?:\.(?<precision>[0-9]{1,4}))?(?<conversion>.))";
+    let pattern = r"^(?<all>(?:(?<position>[0-9]+)\$)?(?<flags>[-+ 0,(]*)(?<width>[0-9]*)(?:\.(?<precision>[0-9]{1,4}))?(?<conversion>t?.))";
     Regex::new(pattern).expect("the pattern is valid")
 });
 
+/// Pairs of the letter after `%t` and its pattern in Joda-Time.
+const TIME_CONVERSIONS: &str = "A=EEEE,a=EEE,B=MMMM,b=MMM,d=dd,e=d,F=yyyy-MM-dd,H=HH,I=hh,j=DDD,M=mm,m=MM,R=HH:mm,S=ss,T=HH:mm:ss,Y=yyyy,y=yy";
+
+/// `format` gets a `real`, a date or a timestamp as a row of its type's name and its value.
 pub(super) const KERNELS: &[Kernel] = &[
     define_kernel!("format", nullable |[pattern, values @ ..]| (!pattern.is_null()).then(|| format_values(pattern.as_text(), values)).transpose()?),
     define_kernel!("format_number", |[count]| {
@@ -57,12 +63,28 @@ fn format_values(pattern: &str, values: &[Value]) -> Result<String> {
             Ok(position) => values.get(position.wrapping_sub(1)),
             Err(_) => next_values.next(),
         };
-        let text = match (conversion.to_lowercase().as_str(), value.ok_or_else(create_error)?) {
+        let (type_name, value) = match value.ok_or_else(create_error)? {
+            Value::List(pair) => (pair[0].as_text(), &pair[1]),
+            value => ("", value),
+        };
+        let time_pattern = conversion.strip_prefix('t').and_then(|letter| {
+            TIME_CONVERSIONS.split(',').find_map(|it| it.strip_prefix(letter)?.strip_prefix('='))
+        });
+        let text = match (conversion.to_lowercase().as_str(), value) {
             ("%", _) => "%".to_owned(),
             ("n", _) => "\n".to_owned(),
             ("b", value) => value.as_boolean().unwrap_or(!value.is_null()).to_string(),
-            ("s", value) | (_, value @ Value::Null) => {
-                format_plainly(value).chars().take(precision.unwrap_or(usize::MAX)).collect()
+            ("s", value) | (_, value @ Value::Null) => format_plainly(value, type_name)?
+                .chars()
+                .take(precision.unwrap_or(usize::MAX))
+                .collect(),
+            _ if matches!(type_name, "date" | "timestamp")
+                && let Some(pattern) = time_pattern =>
+            {
+                format_by_pattern(pattern, &truncate_to_seconds(value))?
+            }
+            _ if matches!(type_name, "date" | "timestamp") => {
+                return Err(create_unsupported_error(format!("%{conversion} of a {type_name}")));
             }
             ("x", Value::Integer(value)) => add_sign(format!("{value:x}"), flags, width),
             ("o", Value::Integer(value)) => add_sign(format!("{value:o}"), flags, width),
@@ -79,7 +101,8 @@ fn format_values(pattern: &str, values: &[Value]) -> Result<String> {
             ("d" | "f" | "o" | "x", _) => return Err(create_error()),
             _ => return Err(create_unsupported_error(format!("%{conversion} in format"))),
         };
-        let text = if conversion.contains(char::is_uppercase) { text.to_uppercase() } else { text };
+        let text =
+            if conversion.starts_with(char::is_uppercase) { text.to_uppercase() } else { text };
         let padding = " ".repeat(width.saturating_sub(text.chars().count()));
         output.extend(if flags.contains('-') {
             [literal, &text, &padding]
@@ -90,15 +113,45 @@ fn format_values(pattern: &str, values: &[Value]) -> Result<String> {
     Ok(output + rest)
 }
 
-fn format_plainly(value: &Value) -> String {
-    match *value {
+fn truncate_to_seconds(value: &Value) -> Value {
+    let micros = value.as_integer() - value.as_integer().rem_euclid(MICROS_PER_SECOND);
+    if let Value::Zoned(_, zone) = value {
+        Value::Zoned(micros, zone.clone())
+    } else {
+        micros.into()
+    }
+}
+
+/// Returns the shortest form of ISO 8601 that has whole groups of three fractional digits.
+fn format_java_timestamp(value: &Value) -> Result<String> {
+    let fraction = format!(".{:06}", value.as_integer().rem_euclid(MICROS_PER_SECOND));
+    let format_part = |pattern| format_by_pattern(pattern, &truncate_to_seconds(value));
+    let time = format_part("yyyy-MM-dd'T'HH:mm:ss")?;
+    let time = match fraction.trim_end_matches("000") {
+        "." => time.strip_suffix(":00").unwrap_or(&time).to_owned(),
+        fraction => time + fraction,
+    };
+    Ok(match value {
+        Value::Zoned(_, zone) if zone.starts_with(['+', '-']) => time + zone,
+        Value::Zoned(_, zone) => {
+            format!("{time}{}[{zone}]", format_part("ZZ")?.replace("+00:00", "Z"))
+        }
+        _ => time,
+    })
+}
+
+fn format_plainly(value: &Value, type_name: &str) -> Result<String> {
+    Ok(match *value {
         Value::Null => "null".to_owned(),
+        Value::Float(value) if type_name == "real" => format_java_float(value as f32),
+        _ if type_name == "date" => format_by_pattern("yyyy-MM-dd", value)?,
+        _ if type_name == "timestamp" => format_java_timestamp(value)?,
         Value::Boolean(value) => value.to_string(),
         Value::Integer(value) => value.to_string(),
         Value::Float(value) => format_java_float(value),
         Value::Decimal(digits, scale) => format_decimal(digits, scale),
         _ => value.as_text().to_owned(),
-    }
+    })
 }
 
 /// Rounds the decimal `number` half up to exactly `scale` fractional digits.

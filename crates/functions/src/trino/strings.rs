@@ -10,6 +10,9 @@ use super::{create_argument_error, expect_count};
 use crate::Kernel;
 use crate::result_size::check_allocation;
 
+/// The code of each letter from A to Z.
+const SOUNDEX_CODES: &[u8; 26] = b"01230120022455012623010202";
+
 pub(super) const KERNELS: &[Kernel] = &[
     define_kernel!("substr", |[value, start, length]| match value {
         Value::Bytes(bytes) => Value::from(bytes[find_range(bytes.len(), start, length)].to_vec()),
@@ -81,6 +84,37 @@ pub(super) const KERNELS: &[Kernel] = &[
             ));
         }
         left.zip(right).filter(|it| it.0 != it.1).count()
+    }),
+    define_kernel!("soundex", |[text]| {
+        let letters = text
+            .as_text()
+            .chars()
+            .filter(|it| it.is_alphabetic())
+            .flat_map(char::to_uppercase)
+            .collect::<String>();
+        if !letters.is_ascii() {
+            return Err(create_argument_error("soundex takes only the letters A to Z"));
+        }
+        // H and W do not separate two equal codes, as a vowel does.
+        let codes = letters
+            .bytes()
+            .enumerate()
+            .filter(|it| it.0 == 0 || !b"HW".contains(&it.1))
+            .map(|it| SOUNDEX_CODES[usize::from(it.1 - b'A')]);
+        let digits = codes.dedup().skip(1).filter(|it| *it != b'0').map(char::from);
+        letters.chars().next().map_or(String::new(), |first| {
+            [first].into_iter().chain(digits).chain(['0'; 3]).take(4).collect()
+        })
+    }),
+    define_kernel!("luhn_check", |[text]| {
+        let digits =
+            text.as_text().chars().rev().map(|it| it.to_digit(10)).collect::<Option<Vec<_>>>();
+        let digits = digits.ok_or_else(|| create_argument_error("luhn_check takes only digits"))?;
+        let terms = digits
+            .iter()
+            .zip([1, 2].into_iter().cycle())
+            .map(|(digit, factor)| u64::from(digit * factor / 10 + digit * factor % 10));
+        !digits.is_empty() && terms.sum::<u64>().is_multiple_of(10)
     }),
     define_kernel!("normalize", |[text, form]| match (text.as_text(), form.as_text()) {
         (text, "nfc") => text.nfc().collect::<String>(),

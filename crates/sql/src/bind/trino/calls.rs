@@ -35,6 +35,9 @@ impl Binder<'_> {
                 Dialect::Trino.wrap_refusal(format!("the aggregate or window function {name}"))
             );
         }
+        if matches!(name.as_str(), "json_array" | "json_object") {
+            return self.bind_json_constructor(&name, list_arguments(call));
+        }
         let get_expr = |argument: &'_ FunctionArg| match argument {
             FunctionArg::Unnamed(FunctionArgExpr::Expr(_)) => Ok(()),
             _ => Err(Dialect::Trino.wrap_refusal(format!("the argument {argument} of {name}"))),

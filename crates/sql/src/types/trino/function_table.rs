@@ -99,6 +99,7 @@ macro_rules! rule {
 }
 
 const FLOAT: Definition = rule!(bind_float_function);
+const DIGEST: Definition = AggregateSql("if(count(x1) > 0, ROW(array_agg(x1)))");
 const POINT: &str = r#"row("$x" double,"$y" double)"#;
 const GEOGRAPHY: &str = r#"row("$longitude" double,"$latitude" double,"$sphere" boolean)"#;
 
@@ -170,6 +171,10 @@ const FUNCTIONS: &[Function] = &[
     define("random rand", "T, T", "", Sql("x1 + random(x2 - x1)")),
     define("width_bucket", "double, double, double, bigint", "bigint", Kernel),
     define("$find_bucket width_bucket", "double, array(double)", "bigint", Kernel),
+    define("normal_cdf", "double, double, double", "", Sql(r#"if(x2 > 0, "$erfc"((x1 - x3) / (x2 * sqrt(2))) / 2)"#)),
+    define("$erfc", "double", "", FLOAT),
+    define("cosine_similarity", "map(varchar,double), map(varchar,double)", "", Sql(r#""$dot_product"(x1, x2) / (sqrt("$dot_product"(x1, x1)) * sqrt("$dot_product"(x2, x2)))"#)),
+    define("$dot_product", "any, any", "", Sql("reduce(map_entries(x1), 0e0, (total, entry) -> total + entry[2] * coalesce(element_at(x2, entry[1]), 0), total -> total)")),
     define("wilson_interval_lower", "bigint, bigint, double", "", Sql(r#""$wilson_bound"(x1, x2, -x3)"#)),
     define("wilson_interval_upper", "bigint, bigint, double", "", Sql(r#""$wilson_bound"(x1, x2, x3)"#)),
     define("$wilson_bound", "double, double, double", "", Sql("if(x1 BETWEEN 0 AND x2 AND x2 > 0,
@@ -224,6 +229,8 @@ const FUNCTIONS: &[Function] = &[
     define("codepoint", "varchar(1)", "integer", Postgres("ascii")),
     define("levenshtein_distance", "varchar, varchar", "bigint", Postgres("levenshtein")),
     define("hamming_distance", "varchar, varchar", "bigint", Kernel),
+    define("soundex", "varchar", "varchar(4)", Kernel),
+    define("luhn_check", "varchar", "boolean", Kernel),
     define("normalize", "varchar, varchar='nfc'", "varchar", Kernel),
     define("format", "varchar, any, any...", "", rule!(bind_trino_format)),
     define("format_number", "double", "varchar", Kernel),
@@ -485,6 +492,14 @@ const FUNCTIONS: &[Function] = &[
     define("approx_set", "T", r#"row("$set" array(T))"#, AggregateSql(r#"if(count(x1) > 0, ROW(filter("$distinct_values"(x1), value -> value IS NOT NULL)))"#)),
     define("$distinct_values", "T", "array(T)", AggregateRule(|typer, call| typer.call_postgres_aggregate("array_agg", AggregateCall { is_distinct: true, ..call }))),
     define("merge", "any", "x1", AggregateSql(r#"if(count(x1) > 0, ROW(array_distinct(flatten(array_agg(x1."$set")))))"#)),
+    define("tdigest_agg", "double", "", AggregateSql("qdigest_agg(x1)")),
+    define("qdigest_agg", "bigint", r#"row("$digest" array(x1))"#, DIGEST),
+    define("qdigest_agg", "real", r#"row("$digest" array(x1))"#, DIGEST),
+    define("qdigest_agg", "double", r#"row("$digest" array(x1))"#, DIGEST),
+    define("value_at_quantile", "any, double", "", Sql(r#""$percentile"(x1."$digest", x2)"#)),
+    define("values_at_quantiles", "any, array(double)", "", Sql(r#""$percentile"(x1."$digest", x2)"#)),
+    define("$percentile", "array(T), double", "T", Kernel),
+    define("$percentile", "array(T), array(double)", "array(T)", Kernel),
     define("approx_most_frequent", "bigint, T, bigint", "", AggregateSql(r#""$most_frequent"(histogram(x2), x1)"#)),
     define("$most_frequent", "map(K,V), bigint", "x1", Kernel),
     define("stddev stddev_samp", "double", "double", Aggregate("stddev")),

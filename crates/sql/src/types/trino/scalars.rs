@@ -159,9 +159,17 @@ impl Typer {
 
     pub(super) fn bind_trino_format(&self, name: &str, arguments: Vec<Bound>) -> Result<Bound> {
         let convert = |value: Bound| match value.get_trino_type() {
-            Date => self.convert_trino(value, &TrinoType::VARCHAR),
+            Real => self.bind_trino_row(vec![create_varchar("real"), value]),
+            Date => self.bind_trino_row(vec![
+                create_varchar("date"),
+                self.convert_trino(value, &Timestamp(0))?,
+            ]),
+            Timestamp(_) => self.bind_trino_row(vec![create_varchar("timestamp"), value]),
+            TimestampTz(..) => {
+                self.bind_trino_row(vec![create_varchar("timestamp"), self.convert_to_pair(value)?])
+            }
             Unknown | Boolean | Varchar(_) | Json => Ok(value),
-            other if other.is_number() && other != Real => Ok(value),
+            other if other.is_number() => Ok(value),
             _ => Err(create_operand_error("function format", [&value])),
         };
         call_trino_kernel(
