@@ -33,6 +33,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Running identical queries once](identical-queries.md)
 - [Containing a careless query](isolation.md)
 - [Joins chosen at run time, and joins without a shuffle](join-execution.md)
+- [Join indexes, and scans restricted by joins](join-indexes.md)
 - [Join planning, windows and sorts](join-planning.md)
 - [Ledger format 3](ledger-format-3.md)
 - [The ledger](ledger.md)
