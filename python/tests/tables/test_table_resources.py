@@ -206,7 +206,8 @@ def test_large_responses_of_a_rest_catalog_are_read_two_at_a_time_until_their_si
         return response
 
     def intercept_request(_) -> None:
-        if "/tables/" in flask.request.path and "snapshots" not in flask.request.args:
+        is_for_credentials = "X-Iceberg-Access-Delegation" in flask.request.headers
+        if "/tables/" in flask.request.path and not is_for_credentials:
             flask.after_this_request(pad_response)
 
     with run_vending_rest(minio, tmp_path) as server:
