@@ -45,7 +45,9 @@ async fn stage_is_deterministic_only_if_a_rerun_gives_the_same_rows() {
         ("select sum(f), avg(f), stddev(f) from orders", true),
         ("select array_agg(id) from orders", false),
         ("select id from orders where k > 1 limit 3", false),
-        ("select row_number() over (partition by g) from orders", false),
+        ("select id, row_number() over (partition by g) from orders", false),
+        // Rows that tie are equal, since `g` is the only column.
+        ("select row_number() over (partition by g) from orders", true),
         ("select random() from orders", false),
         ("select count(*) from orders group by random() < 0.5", false),
         ("select max(random()) from orders", false),
