@@ -11,17 +11,15 @@ use crate::hash::hash_rows;
 ///
 /// Returns `None` if unequal rows could be mistaken for equal ones by more than chance.
 pub fn compute_digest(rows: &RecordBatch, offsets: &[u32]) -> Option<u64> {
-    let hashes = hash_rows_exactly(rows)?;
+    if !rows.columns().iter().all(is_hashed_exactly) {
+        return None;
+    }
+    let hashes = hash_rows(rows.columns(), rows.num_rows());
     let buckets = offsets.windows(2).map(|range| &hashes[range[0] as usize..range[1] as usize]);
     let terms = buckets.zip(0..).flat_map(|(hashes, bucket)| {
         hashes.iter().map(move |hash| xxh3_64_with_seed(&hash.to_le_bytes(), bucket))
     });
     Some(terms.fold(0, u64::wrapping_add))
-}
-
-/// Returns a hash of each row, unless unequal rows could have equal ones by more than chance.
-pub fn hash_rows_exactly(rows: &RecordBatch) -> Option<Vec<u64>> {
-    rows.columns().iter().all(is_hashed_exactly).then(|| hash_rows(rows.columns(), rows.num_rows()))
 }
 
 /// [`hash_rows`] ignores the sign of a zero, and the contents of some nested types.

@@ -39,7 +39,7 @@ pub use analysis::{is_deterministic, is_reducing};
 pub use cache_key::hash_fragment;
 pub use claims::add_claim_checks;
 pub use codec::decode_template;
-pub use digest::{compute_digest, hash_rows_exactly};
+pub use digest::compute_digest;
 pub use fragment::{BucketRule, Fragment, TaskDescriptor, TaskReuse, decode_schema};
 pub use hash::{assign_buckets, hash_rows};
 pub use operators::write::{WriteOperator, WritePhase, WriteRunner};

@@ -88,7 +88,7 @@ pub use filter::SegmentFilter;
 pub use fragment_cache::{
     CachedResult, IndexLookup, KeySet, PartialResult, ResultScope, ResultSlot, ReuseMode,
     ReuseOptions, ReusePlan, RowSet, RowSetReader, ScanScope, ScopedResult, UnitResult,
-    separate_row_sets,
+    find_moved_rows, separate_row_sets,
 };
 pub use int96::has_undeclared_zone;
 pub use ranges::{ColumnRange, declare_ranges, remove_split_details};

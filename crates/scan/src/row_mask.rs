@@ -1,9 +1,10 @@
 //! Confines a split to some of its rows, whatever its deletes are.
 
+use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::BooleanArray;
+use arrow::array::{BooleanArray, BooleanBufferBuilder};
 use arrow::buffer::BooleanBuffer;
 use shoal_vector::Selection;
 
@@ -43,6 +44,21 @@ impl RowMask {
             (difference.count_set_bits() > 0).then_some((*position, difference))
         };
         Self(self.0.iter().filter_map(subtract_bitmap).collect())
+    }
+
+    /// Returns a mask of some of these rows, which are given as indices by the position of their segment.
+    pub(crate) fn select_rows(&self, rows: Vec<(u64, Vec<usize>)>) -> Self {
+        let mut bitmaps = BTreeMap::new();
+        for (position, indices) in rows.into_iter().filter(|(_, indices)| !indices.is_empty()) {
+            let Some(all_rows) = self.find_bitmap(position) else { continue };
+            let bitmap = bitmaps.entry(position).or_insert_with(|| {
+                let mut bitmap = BooleanBufferBuilder::new(all_rows.len());
+                bitmap.append_n(all_rows.len(), false);
+                bitmap
+            });
+            indices.into_iter().for_each(|index| bitmap.set_bit(index, all_rows.value(index)));
+        }
+        Self(bitmaps.into_iter().map(|(position, mut it)| (position, it.finish())).collect())
     }
 
     /// Returns the number of rows.

@@ -49,6 +49,9 @@ INVERTIBLE_PANELS = [
 ]
 PANELS = [
     *INVERTIBLE_PANELS,
+    f"SELECT at, id, count(*) {FACTS} GROUP BY 1, 2 ORDER BY 1, 2 LIMIT 5",
+    "SELECT label, count(*) FROM db.facts f JOIN db.payments p USING (id) JOIN db.kinds r"
+    " ON r.kind = paid AND r.kind % 2 = f.id % 2 GROUP BY 1",
     f"SELECT kind, min(at), max(id), max(weight), min(amount) {FACTS} GROUP BY 1",
     f"SELECT id, at, amount {FACTS} ORDER BY at, id, amount LIMIT 30",
     f"SELECT id, amount {FACTS} ORDER BY amount DESC, id LIMIT 900",
@@ -123,6 +126,21 @@ class LargeLake(Lake):
         self.payments.add_files([self.write_payments(next(self.file_indexes))])
         self.publish_table(self.payments)
 
+    def compact_files(self) -> None:
+        """Copy the rows of the largest files in reverse order, without those of one ID."""
+        for table in [self.facts, self.payments]:
+            manifests = table.current_snapshot().manifests(table.io)
+            entries = [entry for it in manifests for entry in it.fetch_manifest_entry(table.io)]
+            file = max((it.data_file for it in entries), key=lambda it: it.record_count)
+            rows = pq.read_table(file.file_path)[:0:-1]
+            url = f"{table.location()}/data/compacted-{next(self.file_indexes)}.parquet"
+            pq.write_table(rows, url, ROW_GROUP_LENGTH + 999)
+            with table.transaction() as transaction:
+                with transaction.update_snapshot().overwrite() as update:
+                    update.delete_data_file(file)
+                transaction.add_files([url], check_duplicate_files=False)
+            self.publish_table(table)
+
     def relabel_region(self) -> None:
         """Only payments have this kind."""
         table = self.catalog.load_table(("db", "regions"))
@@ -138,12 +156,12 @@ class LargeLake(Lake):
 
 
 class Wallboard(Dashboard):
-    """The range moves by a minute or two, also backwards, as between viewers."""
+    """The range moves by up to four minutes, also backwards, as between viewers."""
 
-    minute = 20
+    minute, steps = 20, (-2, 0, 1, 4, 4)
 
     def advance_range(self) -> str:
-        self.minute += self.random.choice([-1, 0, 1, 2])
+        self.minute += self.random.choice(self.steps)
         start = START_TIME + timedelta(minutes=self.minute)
         return f"at >= '{start}' AND at < '{start + timedelta(hours=HOUR_COUNT - 15)}'"
 
@@ -167,7 +185,13 @@ def wallboard(start_wallboard) -> Wallboard:
 
 def list_row_changes(lake: LargeLake) -> list:
     changes = [lake.append_late_rows, lake.delete_keys, lake.delete_positions, lake.rewrite_file]
-    return [*changes, lake.upsert_payments, lake.roll_back_payments, lake.relabel_region]
+    return [
+        *changes,
+        lake.upsert_payments,
+        lake.roll_back_payments,
+        lake.relabel_region,
+        lake.compact_files,
+    ]
 
 
 def test_answers_equal_uncached_ones_through_a_random_sequence_of_changes(wallboard):
@@ -186,6 +210,8 @@ def test_answers_equal_uncached_ones_through_a_random_sequence_of_changes(wallbo
 
 
 def test_refresh_computes_only_the_changed_rows(wallboard):
+    # A range that has moved for over five minutes belongs to another query.
+    wallboard.steps = (-1, 0, 1)
     wallboard.refresh_panels(INVERTIBLE_PANELS)
     for change in list_row_changes(wallboard.lake):
         wallboard.apply_change(change)

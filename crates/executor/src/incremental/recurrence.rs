@@ -28,6 +28,9 @@ const MAX_EXCESS_TIME: Duration = Duration::from_secs(3);
 const MAX_BLOCKING_TIME: Duration = Duration::from_millis(400);
 /// How long a query is left to the cluster after its first failure. It doubles with each further one.
 const MIN_EXCLUSION_TIME: Duration = Duration::from_secs(15);
+/// The same as a multiple of the time that the failure has wasted, if that is longer.
+const EXCLUSION_TIME_PER_WASTED_TIME: u32 = 200;
+const MAX_EXCLUSION_TIME: Duration = Duration::from_secs(3600);
 const MAX_EXCLUSION_DOUBLINGS: u32 = 7;
 /// First runs may read much from the store.
 const MAX_CONCURRENT_FIRST_RUNS: usize = 4;
@@ -153,7 +156,9 @@ impl RecurringQuery {
     pub(crate) fn record_failure(&self) {
         let mut history = self.history.lock();
         let factor = 1 << history.failure_count.min(MAX_EXCLUSION_DOUBLINGS);
-        history.excluded_until = Instant::now() + MIN_EXCLUSION_TIME * factor;
+        let wasted_time = history.running_since.map_or(Duration::ZERO, |start| start.elapsed());
+        let exclusion_time = MIN_EXCLUSION_TIME.max(wasted_time * EXCLUSION_TIME_PER_WASTED_TIME);
+        history.excluded_until = Instant::now() + (exclusion_time * factor).min(MAX_EXCLUSION_TIME);
         history.failure_count = history.failure_count.saturating_add(1);
         (history.has_state, history.running_since) = (false, None);
         history.excess_time = Duration::ZERO;
@@ -173,7 +178,11 @@ impl RunGuard<'_> {
     }
 
     pub(super) fn request_indexed_graph(&self) {
-        self.query.history.lock().form = GraphForm::Indexed;
+        let mut history = self.query.history.lock();
+        // The first such failure has only read footers.
+        if std::mem::replace(&mut history.form, GraphForm::Indexed) == GraphForm::Incremental {
+            history.running_since = None;
+        }
     }
 
     /// Returns whether the state is worth keeping.

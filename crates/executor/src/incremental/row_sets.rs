@@ -1,13 +1,16 @@
 //! Reads which rows of its splits a scan selects, and compares that between two runs.
 
 use std::collections::BTreeMap;
+use std::iter::zip;
 use std::sync::Arc;
 
 use datafusion::common::Result;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
-use shoal_scan::{RowMask, RowSet, RowSetReader, ScanContext, Split, TableScanExec};
+use shoal_scan::{
+    KeySet, RowMask, RowSet, RowSetReader, ScanContext, Split, TableScanExec, find_moved_rows,
+};
 
 use super::create_fallback_error;
 use crate::wrap_error;
@@ -24,36 +27,87 @@ pub(super) type KeyedSplit<'a> = (u128, &'a Split);
 pub(super) struct ScanTooLarge;
 
 /// Masked splits, which have the rows that enter a result and those that leave it.
-#[derive(Default)]
 pub(super) struct RowChanges {
     pub(super) added: Vec<Split>,
     pub(super) removed: Vec<Split>,
 }
 
-impl RowChanges {
-    /// Returns the rows that are in only one of two runs. Those of a split that are `affected` both
-    /// leave and enter.
-    pub(super) fn between(
-        earlier: &RowSets,
-        later: &RowSets,
-        affected: &FxHashMap<u128, Vec<RowMask>>,
-    ) -> Self {
+/// The row sets of two runs, and which of their rows count as unchanged.
+pub(super) struct RowComparison<'a> {
+    earlier: &'a RowSets,
+    later: &'a RowSets,
+    /// Of the splits that only one run has, the rows that the other has in another split.
+    moved: FxHashMap<u128, RowMask>,
+    /// The rows that both leave and enter, although both runs have them.
+    affected: FxHashMap<u128, Vec<RowMask>>,
+}
+
+impl<'a> RowComparison<'a> {
+    pub(super) fn new(earlier: &'a RowSets, later: &'a RowSets) -> Self {
+        Self { earlier, later, moved: FxHashMap::default(), affected: FxHashMap::default() }
+    }
+
+    /// Counts the rows as unchanged whose columns in `scan` have only moved to another split.
+    pub(super) async fn cancel_moved_rows(
+        &mut self,
+        context: &Arc<ScanContext>,
+        scan: &TableScanExec,
+    ) -> Result<()> {
+        let [(removed_keys, removed), (added_keys, added)] =
+            [[self.earlier, self.later], [self.later, self.earlier]].map(|[sets, others]| {
+                let sets = sets.iter().filter(|(key, _)| !others.contains_key(key));
+                sets.map(|(&key, rows)| (key, &**rows)).unzip::<_, _, Vec<_>, Vec<_>>()
+            });
+        if !removed.is_empty() && !added.is_empty() {
+            let masks =
+                find_moved_rows(context, scan, [&removed, &added]).await.map_err(wrap_error)?;
+            self.moved = zip([removed_keys, added_keys].concat(), masks).collect();
+        }
+        Ok(())
+    }
+
+    /// Counts the rows as changed that have one of `keys` in a column of `scan`.
+    pub(super) async fn add_affected_keys(
+        &mut self,
+        context: &Arc<ScanContext>,
+        scan: &TableScanExec,
+        column_index: usize,
+        keys: &KeySet,
+    ) -> Result<()> {
+        let is_moved = |key| self.moved.contains_key(key) && !self.later.contains_key(key);
+        let sets = self.later.iter().chain(self.earlier.iter().filter(|(key, _)| is_moved(*key)));
+        let (set_keys, sets): (Vec<u128>, Vec<_>) = sets.map(|(&key, rows)| (key, &**rows)).unzip();
+        for (key, rows) in zip(set_keys, keys.find_rows(context, scan, column_index, &sets).await?)
+        {
+            self.affected.entry(key).or_default().push(rows);
+        }
+        Ok(())
+    }
+
+    pub(super) fn list_changes(&self) -> RowChanges {
         let subtract_stable_rows = |key, rows: &Arc<RowSet>, other: Option<&Arc<RowSet>>| {
-            let Some(other) = other else { return rows.rows.confine_split(&rows.split) };
-            let affected = affected.get(key).map_or(&[][..], Vec::as_slice);
-            if affected.is_empty() && Arc::ptr_eq(rows, other) {
+            let affected = self.affected.get(key).map_or(&[][..], Vec::as_slice);
+            if affected.is_empty() && other.is_some_and(|other| Arc::ptr_eq(rows, other)) {
                 return None;
             }
-            let stable =
-                affected.iter().fold(other.rows.clone(), |rows, it| rows.subtract_rows(it));
+            let shared = other.map(|it| &it.rows).or_else(|| self.moved.get(key));
+            let shared = shared.cloned().unwrap_or_default();
+            let stable = affected.iter().fold(shared, |rows, it| rows.subtract_rows(it));
             rows.rows.subtract_rows(&stable).confine_split(&rows.split)
         };
-        let [added, removed] = [[later, earlier], [earlier, later]].map(|[sets, others]| {
+        let sides = [[self.later, self.earlier], [self.earlier, self.later]];
+        let [added, removed] = sides.map(|[sets, others]| {
             let splits =
                 sets.iter().map(|(key, it)| subtract_stable_rows(key, it, others.get(key)));
             splits.flatten().collect()
         });
-        Self { added, removed }
+        RowChanges { added, removed }
+    }
+
+    /// Returns the splits of both sides of [`Self::list_changes`].
+    pub(super) fn list_changed_splits(&self) -> Vec<Split> {
+        let RowChanges { added, removed } = self.list_changes();
+        [added, removed].concat()
     }
 }
 

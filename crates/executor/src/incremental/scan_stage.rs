@@ -6,20 +6,26 @@ use arrow::array::RecordBatch;
 use datafusion::common::Result;
 use metrics::counter;
 use rustc_hash::FxHashMap;
+use shoal_core::TestSwitch;
 use shoal_scan::{KeySet, RowMask, RowSetReader, Split, TableScanExec};
 
+use super::create_fallback_error;
 use super::joined_tables::{JoinedRows, JoinedTables};
 use super::keyed_rows::KeyedRows;
 use super::outputs::StageOutputs;
 use super::reduction::Reduction;
 use super::row_sets::{
-    RowChanges, RowSets, count_rows, measure_row_sets, read_row_sets, select_splits,
+    RowChanges, RowComparison, RowSets, count_rows, measure_row_sets, read_row_sets, select_splits,
 };
 
 /// The rows that are computed again when a subtraction fails.
 const MAX_PARTITION_ROW_COUNT: u64 = 1 << 20;
 /// The rows whose output is held before it is merged.
 const MAX_CHUNK_ROW_COUNT: u64 = 4 << 20;
+/// A larger output is soon evicted, and takes one thread seconds to compute again.
+const MAX_OUTPUT_BYTES: usize = 128 << 20;
+/// Fewer groups fit the CPU's caches.
+const MAX_CHEAP_OUTPUT_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub(super) struct ScanState {
@@ -129,6 +135,11 @@ impl ScanStage<'_> {
                 .await?;
             partition.row_sets.extend(row_sets);
             partitions.push(partition);
+            if partitions.iter().map(|it| it.output.measure_rows()).sum::<usize>()
+                > MAX_OUTPUT_BYTES
+            {
+                return Err(create_fallback_error("the output of a stage is too large to keep"));
+            }
         }
         Ok(ScanState { partitions, joined_rows: joins.later })
     }
@@ -152,36 +163,40 @@ impl ScanStage<'_> {
                 Arc::make_mut(rows).split.is_retired = true;
             }
         }
-        if self.partition_key_index.is_some() {
-            kept = splits.iter().map(|(&key, &split)| (key, split)).collect();
-        }
-        if kept.is_empty() || retired_count > count_rows(row_sets) / 2 {
+        // Hashing a row costs more than to subtract and add it, unless it has a join or a large group.
+        let is_single = self.partition_key_index.is_some() || self.reduction.is_invertible();
+        let is_costly = self.partition_key_index.is_some()
+            || output.measure_rows() > MAX_CHEAP_OUTPUT_BYTES
+            || joins.later.has_large_table()
+            || TestSwitch::ForceIncremental.is_enabled();
+        if is_single && is_costly {
+            let new_splits = splits.iter().filter(|(key, _)| !row_sets.contains_key(key));
+            kept.extend(new_splits.map(|(&key, &split)| (key, split)));
+        } else if kept.is_empty() || retired_count > count_rows(row_sets) / 2 {
             return Ok(false);
         }
         let later = read_row_sets(scan_context, self.reader, kept, row_sets).await?;
-        let mut affected = FxHashMap::<_, Vec<_>>::default();
+        if count_rows(&later) / 2 > count_rows(row_sets) {
+            return Ok(false);
+        }
+        let mut rows = RowComparison::new(row_sets, &later);
+        rows.cancel_moved_rows(scan_context, self.scan).await?;
         for (column_index, keys) in &joins.keys {
-            for (&key, rows) in &later {
-                let rows = keys.find_rows(scan_context, self.scan, *column_index, rows).await?;
-                affected.entry(key).or_default().push(rows);
-            }
+            rows.add_affected_keys(scan_context, self.scan, *column_index, keys).await?;
         }
         if let Some(key_index) = self.partition_key_index {
-            let RowChanges { added, removed } = RowChanges::between(row_sets, &later, &affected);
-            let splits = [added, removed].concat();
+            let splits = rows.list_changed_splits();
             let row_count = count_masked_rows(&splits);
             let keys = KeySet::read_keys(scan_context, self.scan, key_index, splits).await?;
             // The rows whose key is NULL are not looked up.
             if (keys.len() as u64) < row_count {
                 return Ok(false);
-            }
-            let keys = KeySet::new(keys);
-            for (&key, rows) in &later {
-                let rows = keys.find_rows(scan_context, self.scan, key_index, rows).await?;
-                affected.entry(key).or_default().push(rows);
+            } else if !keys.is_empty() {
+                rows.add_affected_keys(scan_context, self.scan, key_index, &KeySet::new(keys))
+                    .await?;
             }
         }
-        let RowChanges { added, removed } = RowChanges::between(row_sets, &later, &affected);
+        let RowChanges { added, removed } = rows.list_changes();
         *row_sets = later;
         let removed = self.reduce_splits(removed, &joins.earlier).await?;
         let added = self.reduce_splits(added, &joins.later).await?;

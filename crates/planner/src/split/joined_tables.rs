@@ -22,8 +22,8 @@ pub struct JoinedTable {
     pub reader: RowSetReader,
     /// The build side without those. Its scan has no splits.
     pub plan: PlanRef,
-    /// The index of an integer key among the columns of `scan`, and among those of `plan`.
-    pub key_indices: [usize; 2],
+    /// The index of an integer key among the columns of `scan`.
+    pub key_index: usize,
     /// The earlier joined table that has the probe key. `None` stands for the tasks' scan.
     pub probe_table: Option<usize>,
     /// The probe key among the columns of that table's scan.
@@ -94,14 +94,9 @@ fn find_joined_table(
         let probe_table = lower_tables.iter().position(|table| table.has_scan(probe));
         let is_followed =
             probe.get_splits().is_empty() && !(build.0.is_indexed() && probe_table.is_some());
-        is_followed.then_some((
-            build.0.clone(),
-            [build.1, output_index],
-            probe_table,
-            probe_key_index,
-        ))
+        is_followed.then_some((build.0.clone(), build.1, probe_table, probe_key_index))
     };
-    let Some((scan, key_indices, probe_table, probe_key_index)) = trace_keys() else {
+    let Some((scan, key_index, probe_table, probe_key_index)) = trace_keys() else {
         return Ok(None);
     };
     let remove_splits = |operator: PlanRef| {
@@ -112,7 +107,7 @@ fn find_joined_table(
     };
     let (plan, reader) =
         separate_row_sets(Arc::clone(&inputs[0]).transform_up(remove_splits).data()?)?;
-    Ok(Some(JoinedTable { scan, reader, plan, key_indices, probe_table, probe_key_index }))
+    Ok(Some(JoinedTable { scan, reader, plan, key_index, probe_table, probe_key_index }))
 }
 
 /// Follows a column to its scan, through filters, projections and joins.

@@ -1,5 +1,6 @@
 //! Finds the rows of one table that have the keys of some rows of another.
 
+use std::iter::zip;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -11,9 +12,7 @@ use datafusion::common::{DataFusionError, Result};
 use futures::TryStreamExt;
 use shoal_vector::{Code, CodedVector, Selection, Values, Vector, with_codes};
 
-use super::row_sets::read_mask;
-use super::units::find_footer;
-use crate::{ColumnRange, RowMask, RowSet, ScanContext, Segment, Split, TableScanExec};
+use crate::{RowMask, RowOrigin, RowSet, ScanContext, Segment, Split, TableScanExec};
 
 /// One row in this many that have another key needs a search.
 const FILTER_BITS_PER_KEY: usize = 256;
@@ -58,26 +57,47 @@ impl KeySet {
         Ok(values)
     }
 
-    /// Returns those of `rows` that have one of the keys in a column of `scan`.
+    /// Returns for each of `row_sets` the rows that have one of the keys in a column of `scan`.
     pub async fn find_rows(
         &self,
         context: &Arc<ScanContext>,
         scan: &TableScanExec,
         column_index: usize,
-        RowSet { split, rows, .. }: &RowSet,
-    ) -> Result<RowMask> {
-        // Unlike the footer's bounds, the manifest's may be wrong for a column that prunes no file.
-        let column =
-            ColumnRange { column_index, bounds: i128::MIN..=i128::MAX, is_only_use: false };
-        let footer = find_footer(context, scan.get_shared_scan(), split);
-        let bounds = footer.and_then(|(footer, it)| column.find_value_bounds(split, &footer, &it));
-        let has_keys = bounds
-            .is_none_or(|it| !self.list_keys(*it.start() as i64, *it.end() as i64).is_empty());
-        let Some(split) = has_keys.then(|| rows.confine_split(split)).flatten() else {
-            return Ok(RowMask::default());
-        };
-        let scan = scan.scan_stored_rows(&[column_index], [], None)?.with_splits(vec![split]);
-        read_mask(&scan, context, |segment| self.retain_rows(segment)).await.map_err(wrap_error)
+        row_sets: &[&RowSet],
+    ) -> Result<Vec<RowMask>> {
+        let confine_split =
+            |(index, it): (usize, &&RowSet)| Some((index, it.rows.confine_split(&it.split)?));
+        let (set_indices, splits): (Vec<_>, _) =
+            row_sets.iter().enumerate().filter_map(confine_split).unzip();
+        let keys = Int64Array::from(self.sorted.clone());
+        let keys = cast(&keys, scan.get_spec().schema.field(column_index).data_type())?;
+        // The scan skips row groups by their bounds, and rows by its value indexes.
+        let scan = scan.scan_stored_rows(&[column_index], [], None)?.with_key_values(0, &keys);
+        let mut segments = pin!(scan.with_splits(splits).read_segments(context.clone()));
+        let mut found = vec![Vec::new(); row_sets.len()];
+        while let Some(mut segment) = segments.try_next().await.map_err(wrap_error)? {
+            if !segment.selection.is_empty() {
+                self.retain_rows(&mut segment)?;
+            }
+            if segment.selection.is_empty() {
+                continue;
+            }
+            let is_selected = segment.selection.to_bitmap();
+            let mut first_row = 0;
+            for RowOrigin { split_index, first_position, indices } in segment.list_origins() {
+                let rows = match &indices {
+                    None => is_selected.set_indices().collect(),
+                    Some(indices) => with_codes!(indices, |indices| {
+                        let rows =
+                            zip(first_row.., indices.iter()).filter(|it| is_selected.value(it.0));
+                        rows.map(|(_, index)| index.widen() as usize).collect()
+                    }),
+                };
+                first_row += indices.map_or(0, |indices| indices.get_count());
+                found[set_indices[split_index]].push((first_position, rows));
+            }
+        }
+        Ok(zip(row_sets, found).map(|(set, found)| set.rows.select_rows(found)).collect())
     }
 
     fn list_keys(&self, min: i64, max: i64) -> &[i64] {
@@ -121,7 +141,8 @@ impl KeySet {
             let key = decode_key(value);
             filter[(key as usize >> 6) & index_mask] >> (key & 63) & 1 == 1
         });
-        if max.abs_diff(min) >= 64 * filter.len() as u64 {
+        // Any two keys of the set may share a bit, also if only one is among `keys`.
+        if self.sorted[self.sorted.len() - 1].abs_diff(self.sorted[0]) >= 64 * filter.len() as u64 {
             selection.retain_values(values, |value| keys.binary_search(&decode_key(value)).is_ok());
         }
     }

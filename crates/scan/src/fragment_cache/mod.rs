@@ -10,6 +10,7 @@
 mod history;
 mod index;
 mod key_sets;
+mod moved_rows;
 mod row_sets;
 mod scope;
 mod time_ranges;
@@ -26,6 +27,7 @@ pub(crate) use self::history::ReuseHistory;
 pub(crate) use self::index::SharedIndex;
 pub use self::index::{IndexLookup, ScopedResult};
 pub use self::key_sets::KeySet;
+pub use self::moved_rows::find_moved_rows;
 pub use self::row_sets::{RowSet, RowSetReader};
 pub use self::scope::{ResultScope, ScanScope};
 pub use self::time_ranges::separate_row_sets;

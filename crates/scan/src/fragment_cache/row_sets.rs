@@ -114,7 +114,7 @@ impl RowSetReader {
 }
 
 /// Returns the rows that `retain_rows` leaves of `scan`, which has one split and no predicate.
-pub(super) async fn read_mask(
+async fn read_mask(
     scan: &TableScanExec,
     context: &Arc<ScanContext>,
     mut retain_rows: impl FnMut(&mut Segment) -> Result<(), ArrowError>,
