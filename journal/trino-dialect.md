@@ -45,3 +45,20 @@ The first 1,560 generated queries had 29 silent differences, with six causes. No
 - A time in the year 12 has another offset. That stays, and the grammar no longer generates it.
 
 Trino 434's `max_by(x, y, n)` returns NULL for values that are not NULL once another `x` is. Shoal does not copy that, and the grammar avoids it.
+
+The next 14,000 had four more causes. The main one: `date_diff` counts months in the first value's zone up to milliseconds, but in UTC beyond them.
+
+| Suite, through Trino's Python client | Agree | Both fail | Only Trino fails | Refused | Differ |
+|---|---|---|---|---|---|
+| 22,750 generated queries, of which 20,144 are distinct, in three session zones | 22,601 | 115 | 30 | 4 | 0 |
+| TPC-H and TPC-DS at scale factor 0.1 | 121 | 0 | 0 | 0 | 0 |
+
+These are the queries on which the differences were fixed, so they do not measure unseen ones.
+
+## Cost of a panel
+
+The mixed benchmark's 32 panels ran in both dialects, alternately on one warm node of a busy machine, with the median of three runs: 1,629 CPU-ms in Trino's and 1,529 in PostgreSQL's.
+Two panels took 2.8 and 1.4 times as much, because their translation casts the argument of `avg` to `double`. With one text in both dialects they took 1.07 and 0.92 times.
+
+The first version excluded NaN from `x >= 0` with `NOT isnan(x)`, and had a `floor` of its own. Two panels then took 1.5 times as much.
+With `x <= Infinity`, which is evaluated on a column's codes, and the shared `floor`, both are under 1.15. The two changes were not measured separately.
