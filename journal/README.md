@@ -47,6 +47,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Plan templates](plan-templates.md)
 - [Giving DataFusion's SQL PostgreSQL's meaning](postgresql-semantics.md)
 - [Conformance of the client protocols](protocol-conformance.md)
+- [Pruning through expressions](pruning-through-expressions.md)
 - [The query log: each row once](query-log.md)
 - [Finishing long queries while nodes keep dying](recovery.md)
 - [Making a refresh cost only its new data](refreshes.md)
@@ -76,4 +77,5 @@ Each file records one design decision: the problem, the options with their numbe
 - [Changing users without a restart](users.md)
 - [Value indexes](value-indexes.md)
 - [Views](views.md)
+- [Committing writes exactly once](writes.md)
 - [Zones and pools](zones.md)

@@ -266,9 +266,8 @@ def test_query_may_not_run_for_longer_than_its_retention(nodes):
     assert header["statement_timeout"] == header["retention"] == {"secs": 60, "nanos": 0}
 
 
-@pytest.mark.parametrize("fields", [{}, {"idempotency_key": "key"}], ids=["plain", "keyed"])
-def test_query_is_dated_by_the_store_after_a_suspend(binary_directory, store, fields):
-    # To a node, a suspend looks like a forward step of the store's clock.
+def start_suspended_node(nodes: LocalNodes, store, *arguments: str) -> dict:
+    """To a node, a suspend looks like a forward step of the store's clock."""
     offsets = [timedelta(days=-2)]
 
     def shift_date(match: re.Match) -> str:
@@ -287,9 +286,27 @@ def test_query_is_dated_by_the_store_after_a_suspend(binary_directory, store, fi
             headers["Content-Length"] = str(len(body))
         return status, headers, body
 
+    node = start_proxied_node(nodes, store, shift_times, *arguments)
+    offsets[0] = timedelta()
+    return node
+
+
+def test_write_is_not_repeated_after_a_suspend(binary_directory, store):
     with LocalNodes(binary_directory, store.root, "s3:/") as nodes:
-        node = start_proxied_node(nodes, store, shift_times)
-        offsets[0] = timedelta()
+        nodes.write_table("db.other", {"id": [1]})
+        node = start_suspended_node(nodes, store, "--allow-writes")
+        query_id = submit_query(node, "CREATE TABLE db.t AS SELECT 7 AS id")
+        assert fetch_result(node, query_id) == [[1]]
+        assert list(nodes.directory.glob("ledger/*/*/*.manifest")) == [
+            find_manifest(nodes, query_id)
+        ]
+        assert run_query(node, "SELECT id FROM db.t") == [(7,)]
+
+
+@pytest.mark.parametrize("fields", [{}, {"idempotency_key": "key"}], ids=["plain", "keyed"])
+def test_query_is_dated_by_the_store_after_a_suspend(binary_directory, store, fields):
+    with LocalNodes(binary_directory, store.root, "s3:/") as nodes:
+        node = start_suspended_node(nodes, store)
         query_id = save_result(node, **fields)
         record = find_manifest(nodes, query_id).read_bytes()
         (accepted_at,) = re.findall(rb'"accepted_at":(\d+)', record)
