@@ -297,9 +297,7 @@ def test_write_is_not_repeated_after_a_suspend(binary_directory, store):
         node = start_suspended_node(nodes, store, "--allow-writes")
         query_id = submit_query(node, "CREATE TABLE db.t AS SELECT 7 AS id")
         assert fetch_result(node, query_id) == [[1]]
-        assert list(nodes.directory.glob("ledger/*/*/*.manifest")) == [
-            find_manifest(nodes, query_id)
-        ]
+        assert [it.stem for it in nodes.directory.glob("ledger/*/*/*.manifest")] == [query_id]
         assert run_query(node, "SELECT id FROM db.t") == [(7,)]
 
 
