@@ -26,7 +26,7 @@ const SERVER_PACKAGES: &str = "minio-server=2025.01.20.14.49.07 postgresql=18 se
 
 /// Superset imports rich and cachetools without declaring them, and fails with a later Flask-Caching.
 const SUPERSET_PACKAGES: &str = "apache-superset==6.1.0 psycopg2-binary==2.9.13 flask-caching==2.3.1 rich cachetools \
-     connectorx==0.4.6 polars==2.2.0";
+     connectorx==0.4.6 polars==2.2.0 trino==0.341.0";
 
 /// Each pytest worker starts clusters of its own.
 const CORES_PER_TEST_WORKER: usize = 6;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, ErrorKind, Result, WorkloadClass};
+use crate::{Error, ErrorKind, Policies, Result, TablePolicy, WorkloadClass};
 
 /// Stands for every namespace or every table in a [`TablePattern`].
 const WILDCARD: &str = "*";
@@ -22,6 +22,7 @@ struct Restrictions {
     tables: Vec<TablePattern>,
     write_tables: Vec<TablePattern>,
     highest_class: WorkloadClass,
+    policies: Policies,
 }
 
 /// The rights that a reader of a query's result or error message needs.
@@ -29,6 +30,9 @@ struct Restrictions {
 pub struct RequiredGrants {
     is_admin: bool,
     tables: Vec<TablePattern>,
+    /// Identifies the policies under which `tables` were read, if the user had any.
+    #[serde(default)]
+    policy_digest: Option<u64>,
 }
 
 impl RequiredGrants {
@@ -42,6 +46,11 @@ impl RequiredGrants {
             name: Some(name),
         }));
         self
+    }
+
+    /// Records that the tables are read under the policies of `grants`.
+    pub fn with_policies_of(self, grants: &Grants) -> Self {
+        Self { policy_digest: grants.compute_policy_digest(), ..self }
     }
 
     /// Returns whether every user has these rights.
@@ -65,6 +74,7 @@ impl Grants {
             tables,
             write_tables: Vec::new(),
             highest_class,
+            policies: Policies::default(),
         })))
     }
 
@@ -76,19 +86,57 @@ impl Grants {
             tables: vec![TablePattern::ALL],
             write_tables: Vec::new(),
             highest_class,
+            policies: Policies::default(),
         })))
+    }
+
+    /// Restricts the rows and the values that the user sees, who must not be an administrator.
+    pub fn with_policies(self, policies: Policies) -> Self {
+        Self(self.0.map(|it| Arc::new(Restrictions { policies, ..Arc::unwrap_or_clone(it) })))
+    }
+
+    /// Returns the user's row filters and column masks on a table, if there are any.
+    pub fn find_policy(&self, namespace: &str, name: &str) -> Option<&TablePolicy> {
+        self.0.as_ref()?.policies.find_policy(namespace, name)
+    }
+
+    /// Returns the value of `user_attribute(name)`.
+    pub fn find_attribute(&self, name: &str) -> Option<&str> {
+        self.0.as_ref()?.policies.attributes.get(name).map(String::as_str)
+    }
+
+    /// Fails if the user has a policy on any table. `subject` has counts or bounds that would tell
+    /// of the hidden rows.
+    pub fn check_statistics(&self, subject: &str) -> Result<()> {
+        if self.0.as_ref().is_none_or(|it| !it.policies.has_tables()) {
+            return Ok(());
+        }
+        let message =
+            format!("permission denied for {subject}: the user has a row filter or a mask");
+        Err(Error::new(ErrorKind::PermissionDenied, message))
+    }
+
+    fn compute_policy_digest(&self) -> Option<u64> {
+        self.0.as_ref()?.policies.compute_digest()
     }
 
     /// Returns what a reader needs of a listing or a system table, whose rows these grants selected.
     pub fn to_required(&self) -> RequiredGrants {
         let tables = self.0.as_ref().map_or(vec![TablePattern::ALL], |it| it.tables.clone());
-        RequiredGrants { is_admin: self.get_visible_owner().is_none(), tables }
+        RequiredGrants { is_admin: self.get_visible_owner().is_none(), tables, policy_digest: None }
     }
 
     /// Fails unless the user has all of `required`.
     pub fn check_required(&self, required: &RequiredGrants) -> Result<()> {
         if required.is_admin && self.get_visible_owner().is_some() {
             let message = "permission denied for a query that read with an admin's rights";
+            return Err(Error::new(ErrorKind::PermissionDenied, message));
+        }
+        if self.get_visible_owner().is_some()
+            && !required.tables.is_empty()
+            && required.policy_digest != self.compute_policy_digest()
+        {
+            let message = "permission denied for a query that ran under other row filters or masks";
             return Err(Error::new(ErrorKind::PermissionDenied, message));
         }
         // No name is a wildcard, so only a pattern that is as wide matches one.
@@ -153,6 +201,10 @@ impl Grants {
     /// Fails unless the user may write the table `name`, or every table of `namespace` if that is `None`.
     pub fn check_write(&self, namespace: &str, name: Option<&str>) -> Result<()> {
         let name = name.unwrap_or(WILDCARD);
+        if self.find_policy(namespace, name).is_some() {
+            let message = format!("permission denied to write \"{namespace}.{name}\", on which the user has a row filter or a mask");
+            return Err(Error::new(ErrorKind::PermissionDenied, message));
+        }
         let is_granted =
             |it: &TablePattern| is_match(&it.namespace, namespace) && is_match(&it.name, name);
         if self.0.as_ref().is_none_or(|it| it.write_tables.iter().any(is_granted)) {

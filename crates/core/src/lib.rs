@@ -9,6 +9,7 @@ mod heap;
 mod ids;
 mod limits;
 mod phase;
+mod policies;
 mod profile;
 mod query;
 mod scope;
@@ -25,6 +26,7 @@ pub use heap::{HeapOwner, HeapTag};
 pub use ids::{AttemptId, Fingerprint, NodeId, QueryId};
 pub use limits::{LimitPolicy, QueryLimits};
 pub use phase::{AttemptPhase, PhaseGuard};
+pub use policies::{Policies, TablePolicy};
 pub use profile::{
     AttemptKind, AttemptOutcome, AttemptProfile, QueryProfile, ReadCounts, StageProfile,
 };

@@ -94,6 +94,7 @@ impl<'a> Operation<'a> {
             | Expr::IsTrue(_)
             | Expr::Literal(..)
             | Expr::Not(_)
+            | Expr::ScalarVariable(..)
             | Expr::TryCast(_) => Self::Infallible,
             _ => return None,
         })

@@ -53,7 +53,8 @@ pub struct QueryHeader {
     /// The namespace and name of each table that it reads, which a reader of the result needs a
     /// grant for.
     pub tables: BTreeSet<(String, String)>,
-    /// The user's grants, if they selected the rows of a listing or a system table that it reads.
+    /// The user's grants, if they selected the rows of a listing or a system table that it reads, and
+    /// the digest of the user's policies.
     #[serde(default, skip_serializing_if = "RequiredGrants::is_empty")]
     pub listing_grants: RequiredGrants,
     /// The class and the position in its queue.

@@ -18,7 +18,7 @@ use shoal_monitor::{History, ManifestLogger, Monitor, QueryLog};
 use shoal_pgcatalog::Backends;
 use shoal_scan::{DamagedFiles, DiskCache, ScanContext};
 use shoal_scheduler::{Event, Mechanism};
-use shoal_server::{Drain, RequestMemory, serve_flight, serve_http, serve_postgres};
+use shoal_server::{Drain, RequestMemory, Users, serve_flight, serve_http, serve_postgres};
 use shoal_storage::Storage;
 use shoal_writer::Writer;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -328,6 +328,7 @@ impl Node {
         );
         let server_options = options.server;
         let clients = server_options.drain.clone();
+        tasks.spawn(Users::maintain_signing_keys(server_options.users.clone()).map(Ok));
         tasks.spawn(
             serve_postgres(postgres_listener, service.clone(), server_options.clone())
                 .map_err(report_failure),

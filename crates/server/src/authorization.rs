@@ -3,11 +3,16 @@
 //! Flight drivers exchange Basic credentials for a bearer token in `Handshake`. That token is those
 //! same credentials, so it is valid at every node and exactly as long as the password.
 
+use axum::extract::{Request, State};
+use axum::http::header::AUTHORIZATION;
+use axum::middleware::Next;
+use axum::response::Response;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD_NO_PAD;
 use shoal_core::Result;
 
 use crate::users::{Users, report_failed_authentication, report_failed_login};
+use crate::{OIDC_USER, ServerOptions};
 
 /// The user of a request without credentials, if no users are configured.
 const DEFAULT_USER: &str = "analyst";
@@ -21,6 +26,9 @@ pub(crate) fn authenticate_header(users: &Users, header: Option<&[u8]>) -> Resul
     if let Some(user) = users.find_token_user(credentials) {
         return Ok(user.to_owned());
     }
+    if let Some((user, _)) = users.verify_signed_token(&extract_signed_token(credentials)) {
+        return Ok(user);
+    }
     let decoded = decode_base64(credentials).unwrap_or_default();
     let Some((user, password)) = decoded.split_once(':').filter(|(user, _)| !user.is_empty())
     else {
@@ -31,6 +39,26 @@ pub(crate) fn authenticate_header(users: &Users, header: Option<&[u8]>) -> Resul
         return Ok(user.to_owned());
     }
     Err(report_failed_login(user))
+}
+
+/// A layer that precedes [`authenticate_header`], which cannot wait for the provider.
+pub(crate) async fn load_signing_key(
+    State(options): State<ServerOptions>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let header = request.headers().get(AUTHORIZATION);
+    if let Some(credentials) = header.and_then(|it| get_credentials(it.as_bytes())) {
+        options.users.load_full().load_signing_key(&extract_signed_token(credentials)).await;
+    }
+    next.run(request).await
+}
+
+/// A provider's token is a bearer token, or the password of [`OIDC_USER`].
+fn extract_signed_token(credentials: &str) -> String {
+    let decoded = decode_base64(credentials).unwrap_or_default();
+    let password = decoded.split_once(':').filter(|(user, _)| *user == OIDC_USER);
+    password.map_or(credentials, |(_, token)| token).to_owned()
 }
 
 /// Returns what follows the scheme `Basic` or `Bearer`.

@@ -2,15 +2,21 @@
 
 use std::collections::HashMap;
 use std::fmt;
-use std::sync::{LazyLock, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
+use std::time::{Duration, SystemTime};
 
+use arc_swap::ArcSwap;
 use shoal_core::{Error, ErrorKind, Grants, Result, WorkloadClass};
 use shoal_sql::Session;
 
+use crate::oidc::{OIDC_USER, OidcOptions, Provider};
 use crate::password::{PasswordHash, SALT_BYTES, compute_hmac};
 
 /// A token names its user as well, so it must be too long to guess or to collide.
 const MIN_TOKEN_BYTES: usize = 16;
+
+/// How often [`Users::maintain_signing_keys`] looks whether the keys are stale.
+const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// An HMAC-SHA-256 value under the key of a [`Users`].
 type Tag = [u8; 32];
@@ -25,6 +31,7 @@ pub struct Users {
     accounts: HashMap<String, Account>,
     /// The user of each token. A client cannot compute a tag, so a lookup's timing tells it nothing.
     token_users: HashMap<Tag, String>,
+    provider: Option<Provider>,
 }
 
 /// The arguments of [`Users::add_user`]. It holds secrets, and so has no `Debug`.
@@ -76,7 +83,7 @@ impl Users {
         static PROCESS_SECRET: LazyLock<[u8; 32]> = LazyLock::new(rand::random);
         let secret = cluster_secret.map_or(&PROCESS_SECRET[..], str::as_bytes);
         let key = compute_hmac(secret, b"shoal users");
-        Self { key, accounts: HashMap::new(), token_users: HashMap::new() }
+        Self { key, accounts: HashMap::new(), token_users: HashMap::new(), provider: None }
     }
 
     /// Adds a user. Errors never quote a secret.
@@ -105,6 +112,48 @@ impl Users {
         Ok(())
     }
 
+    /// Also admits the users of an OpenID Connect provider. Call it after [`Self::add_user`].
+    pub fn set_provider(&mut self, options: OidcOptions) -> Result<()> {
+        if self.accounts.contains_key(OIDC_USER) {
+            return reject_option(format!("no user may then have the name {OIDC_USER:?}"));
+        }
+        self.provider = Some(Provider::new(options)?);
+        Ok(())
+    }
+
+    /// Keeps the provider's keys in `users` current, so that they are at hand during an outage.
+    pub async fn maintain_signing_keys(users: Arc<ArcSwap<Self>>) {
+        loop {
+            if let Some(provider) = &users.load_full().provider {
+                provider.refresh_stale_keys().await;
+            }
+            tokio::time::sleep(KEY_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Returns whether a client that gives `name` sends a provider's token as its password.
+    pub(crate) fn expects_signed_token(&self, name: &str) -> bool {
+        self.provider.is_some() && name == OIDC_USER
+    }
+
+    /// Call it before [`Self::verify_signed_token`], in case the provider has a new key.
+    pub(crate) async fn load_signing_key(&self, token: &str) {
+        if let Some(provider) = &self.provider {
+            provider.load_key(token).await;
+        }
+    }
+
+    /// Returns the user of a provider's valid `token`, and when it expires.
+    pub(crate) fn verify_signed_token(&self, token: &str) -> Option<(String, SystemTime)> {
+        self.provider.as_ref()?.verify_token(token)
+    }
+
+    /// Returns whether a client that is authenticated as `user` means itself by `name`.
+    pub(crate) fn is_name_of(&self, name: &str, user: &str) -> bool {
+        let identity = self.provider.as_ref().and_then(|it| it.parse_name(user));
+        identity.map_or(name == user, |it| name == it.subject || name == OIDC_USER)
+    }
+
     fn add_token(&mut self, name: &str, token: &str) -> Result<()> {
         if token.len() < MIN_TOKEN_BYTES || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
             return reject_option(format!(
@@ -120,7 +169,7 @@ impl Users {
 
     /// Returns whether no user is configured, in which case any name and password are accepted.
     pub fn is_empty(&self) -> bool {
-        self.accounts.is_empty()
+        self.accounts.is_empty() && self.provider.is_none()
     }
 
     /// Returns the rights of `name`: all if no user is configured, and none if it is unknown.
@@ -128,6 +177,7 @@ impl Users {
         match self.accounts.get(name) {
             Some(account) => account.grants.clone(),
             None if self.is_empty() => Grants::default(),
+            None if let Some((grants, _)) = self.find_external_user(name) => grants,
             None => Grants::new(name, Vec::new(), WorkloadClass::Analyst),
         }
     }
@@ -137,11 +187,19 @@ impl Users {
         for (name, account) in &mut self.accounts {
             account.id = previous.get_account_id(name).unwrap_or(account.id);
         }
+        if let (Some(provider), Some(previous)) = (&mut self.provider, &previous.provider) {
+            provider.keep_keys_of(previous);
+        }
         self
     }
 
+    fn find_external_user(&self, name: &str) -> Option<(Grants, Option<WorkloadClass>)> {
+        self.provider.as_ref()?.create_grants(name)
+    }
+
     pub(crate) fn get_account_id(&self, name: &str) -> Option<u64> {
-        self.accounts.get(name).map(|account| account.id)
+        let find_external_id = || self.provider.as_ref()?.parse_name(name).map(|_| 0);
+        self.accounts.get(name).map(|account| account.id).or_else(find_external_id)
     }
 
     /// Creates the session of an authenticated user, with the user's grants and workload class.
@@ -164,7 +222,10 @@ impl Users {
     }
 
     fn get_workload_class(&self, name: &str) -> Option<WorkloadClass> {
-        self.accounts.get(name)?.workload_class
+        match self.accounts.get(name) {
+            Some(account) => account.workload_class,
+            None => self.find_external_user(name)?.1,
+        }
     }
 
     /// A failure takes the time of one key derivation, whether or not the user exists.

@@ -2,6 +2,7 @@
 
 mod config;
 mod document;
+mod policies;
 mod reload;
 mod source_files;
 mod users;

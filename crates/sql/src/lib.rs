@@ -23,10 +23,11 @@ pub use dialects::Dialect;
 pub use optimize::{add_required_sorts, derive_trusted_ordering};
 pub use parse::{
     COMMAND_METADATA_KEY, OnConflict, ROW_IDENTITY_COLUMNS, ROW_IDENTITY_SUFFIX, RowClause,
-    TableDefinition, Write, WriteAction, substitute_parameters,
+    TableDefinition, Write, WriteAction,
 };
 pub use parse::{CopyFormat, CopyOptions, CursorCommand, Query, Reattach, Statement};
 pub use parse::{MAX_NESTING_DEPTH, MAX_SQL_BYTES, parse, parse_in_dialect, visit_statements};
+pub use parse::{check_policy_expression, substitute_parameters};
 pub use planner::{Description, JSONB_PARAMETER_TYPE, PlannedQuery, SqlPlanner};
 pub use scalar::{LiteralParser, ScalarExpression, compute_comparison_key};
 pub use session::{PinnedObjects, SERVER_VERSION, Session, Setting, StartTimes, TimeZone};

@@ -4,18 +4,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use arrow::datatypes::SchemaRef;
-use datafusion::common::Result as DataFusionResult;
+use datafusion::common::{Result as DataFusionResult, TableReference};
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use itertools::Itertools;
-use shoal_core::{Error, ErrorKind, Result, TableVersion};
+use shoal_core::{Error, ErrorKind, Result, TablePolicy, TableVersion};
 
 use crate::bind::Binder;
 use crate::dialects::Dialect;
-use crate::parse::{VersionClause, ViewQuery};
+use crate::parse::{VersionClause, ViewQuery, create_policy_query, deny_policy_table};
 use crate::tables::views::binding::{SourceBinding, ViewBinding, has_prefix, list_source_columns};
 use crate::tables::views::{PinnedView, attach_view_name, check_view_limits};
-use crate::tables::{TableSources, resolve_tables};
+use crate::tables::{PinnedPolicy, TableSources, resolve_tables};
 use crate::types::Typer;
 use crate::{Query, Relation, Session, TableName, TableResolver, View, convert_error};
 
@@ -91,6 +91,7 @@ impl Pinner<'_> {
             scope.namespace.as_ref(),
             &self.session.get_search_path(),
             self.resolver,
+            scope.is_policy,
         )
         .await?
         {
@@ -102,14 +103,14 @@ impl Pinner<'_> {
             {
                 sources.namespaces.insert(name.name.clone(), name.namespace.clone());
             }
+            let policy = self.session.get_grants().find_policy(&name.namespace, &name.name);
+            if let Some(policy) = policy.filter(|_| !scope.is_policy) {
+                let policy = self.pin_policy(&name, &relation, policy).await;
+                let policy = policy.map_err(|error| deny_policy_table(&name, error))?;
+                sources.policies.insert(reference.clone(), policy);
+            }
             match relation {
                 Relation::Table(table) => {
-                    if !scope.is_policy
-                        && let Some(policy) = self.resolver.get_row_policy(&name)
-                    {
-                        let policy_sources = self.pin_policy(&name, &policy).await?;
-                        sources.policies.insert(reference.clone(), (policy, policy_sources));
-                    }
                     sources.table_names.insert(reference.clone(), name);
                     sources.tables.insert(reference, table);
                 }
@@ -127,19 +128,29 @@ impl Pinner<'_> {
         Ok(sources)
     }
 
+    /// The policy reads the version of `table` that the query names.
     fn pin_policy<'a>(
         &'a self,
         table: &'a TableName,
-        policy: &'a Query,
-    ) -> BoxFuture<'a, Result<TableSources>> {
+        relation: &'a Relation,
+        policy: &'a TablePolicy,
+    ) -> BoxFuture<'a, Result<PinnedPolicy>> {
         Box::pin(async move {
-            if table.version != TableVersion::Current {
-                let message =
-                    format!("time travel on {table}, which has a row policy, is not supported");
-                return Err(Error::new(ErrorKind::Unsupported, message));
-            }
-            let namespace = Some(table.namespace.clone());
-            self.pin_query(policy, Scope { namespace, is_policy: true, ..Scope::STATEMENT }).await
+            let Relation::Table(provider) = relation else {
+                return Err(Error::new(ErrorKind::Unsupported, "a view cannot have one"));
+            };
+            let query = create_policy_query(&table.name, policy)?;
+            let scope = Scope {
+                namespace: Some(table.namespace.clone()),
+                is_policy: true,
+                ..Scope::STATEMENT
+            };
+            let mut sources = self.pin_query(&query, scope).await?;
+            let reference = TableReference::bare(table.name.as_str());
+            sources.tables.insert(reference.clone(), Arc::clone(provider));
+            sources.table_names.insert(reference, table.clone());
+            let masked_columns = policy.column_masks.keys().cloned().collect();
+            Ok(PinnedPolicy { table: table.clone(), query, masked_columns, sources })
         })
     }
 

@@ -108,6 +108,26 @@ def test_superset_lists_tables_and_draws_a_time_series(cluster, page):
     assert draw_chart(page, dataset_id, "count(*)") == count_by_hour(SHIPMENTS.to_pylist())
 
 
+def test_superset_connects_through_the_protocol_of_trino(cluster, page):
+    uri = f"trino://dashboard@{cluster.nodes[0]['http']}/lake"
+    database = {"database_name": "trino", "sqlalchemy_uri": uri}
+    call_api(page, "database/test_connection/", database)
+    database_id = call_api(page, "database/", database)["id"]
+    assert "lake" in call_api(page, f"database/{database_id}/catalogs/")["result"]
+    assert "freight" in call_api(page, f"database/{database_id}/schemas/")["result"]
+    tables = call_api(page, f"database/{database_id}/tables/?q=(schema_name:freight)")["result"]
+    assert "shipments" in [table["value"] for table in tables]
+    for route in ["table_metadata", "table_metadata/extra"]:
+        call_api(page, f"database/{database_id}/{route}/?schema=freight&name=shipments")
+
+    sql = "SELECT count_if(id >= 0) AS total FROM shipments"
+    request = {"database_id": database_id, "schema": "freight", "sql": sql}
+    assert call_api(page, "sqllab/execute/", request)["data"] == [{"total": len(SHIPMENTS)}]
+    table = {"database": database_id, "schema": "freight", "table_name": "shipments"}
+    dataset_id = call_api(page, "dataset/", table)["id"]
+    assert draw_chart(page, dataset_id, "count(*)") == count_by_hour(SHIPMENTS.to_pylist())
+
+
 def test_superset_charts_a_view_a_tag_and_nested_columns(sql_catalog_cluster, page):
     database = {"database_name": "views", "sqlalchemy_uri": sql_catalog_cluster.get_dsn()}
     database_id = call_api(page, "database/", database)["id"]

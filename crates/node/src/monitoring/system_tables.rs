@@ -63,6 +63,7 @@ impl VirtualTable for SystemTable {
         Ok(match self {
             Self::Nodes(monitor) => create_node_batch(&monitor.list_nodes().await),
             Self::Queries(monitor) => {
+                session.get_grants().check_statistics("the list of queries")?;
                 create_query_batch(&monitor.list_queries(session.get_grants()).await)
             }
             Self::QueryLog(_) => create_empty_log_batch(),

@@ -141,7 +141,9 @@ impl QueryPlanner {
             catalog_time: tables.catalog_time.into_inner(),
             snapshots: tables.snapshots.into_inner(),
             tables: tables.names.into_inner(),
-            listing_grants: listing_grants.unwrap_or_default(),
+            listing_grants: listing_grants
+                .unwrap_or_default()
+                .with_policies_of(session.get_grants()),
             write: marker,
         })
     }

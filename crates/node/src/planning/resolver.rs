@@ -66,6 +66,12 @@ impl<'a> SnapshotRecorder<'a> {
 
     async fn pin_object(&self, namespace: &str, name: &str) -> Result<CatalogObject> {
         self.session.get_grants().check_table(namespace, name)?;
+        let object = self.pin_without_grant(namespace, name).await?;
+        self.names.lock().insert((namespace.to_owned(), name.to_owned()));
+        Ok(object)
+    }
+
+    async fn pin_without_grant(&self, namespace: &str, name: &str) -> Result<CatalogObject> {
         let key = (namespace.to_owned(), name.to_owned());
         let lookup = self.lookups.lock().entry(key.clone()).or_default().clone();
         let pin_object = || async {
@@ -80,9 +86,7 @@ impl<'a> SnapshotRecorder<'a> {
             self.tables.catalog.charge_metadata(&object, &mut self.pinned_bytes.lock())?;
             Result::<_>::Ok(kept.map_or(object.clone(), |it| it.insert_object(&key, object)))
         };
-        let object = lookup.get_or_try_init(pin_object).await?;
-        self.names.lock().insert(key);
-        Ok(object.clone())
+        lookup.get_or_try_init(pin_object).await.cloned()
     }
 
     fn find_pinned_table(&self, name: &TableName) -> Option<TableVersions> {
@@ -99,6 +103,11 @@ impl<'a> SnapshotRecorder<'a> {
         else {
             return Ok(None);
         };
+        if self.session.get_grants().find_policy(&name.namespace, table_name).is_some() {
+            self.session
+                .get_grants()
+                .check_statistics(&format!("the metadata table \"{name}\""))?;
+        }
         match self.pin_object(&name.namespace, table_name).await {
             Ok(CatalogObject::Table(versions)) => {
                 Ok(Some(Relation::Table(versions.load_metadata_table(kind, &name.version).await?)))
@@ -114,16 +123,34 @@ impl<'a> SnapshotRecorder<'a> {
         if let Some(relation) = self.find_metadata_table(name).await? {
             return Ok(relation);
         }
-        let plain_name = name.name.strip_suffix(ROW_IDENTITY_SUFFIX);
-        let name = &TableName { name: plain_name.unwrap_or(&name.name).to_owned(), ..name.clone() };
+        let Some(plain_name) = name.name.strip_suffix(ROW_IDENTITY_SUFFIX) else {
+            let object = self.pin_object(&name.namespace, &name.name).await?;
+            return self.open_object(name, object, false).await;
+        };
+        let name = &TableName { name: plain_name.to_owned(), ..name.clone() };
+        if self.session.get_grants().find_policy(&name.namespace, plain_name).is_some() {
+            let message = format!(
+                "permission denied to change \"{name}\", on which the user has a row filter or a mask"
+            );
+            return Err(Error::new(ErrorKind::PermissionDenied, message));
+        }
+        self.open_object(name, self.pin_object(&name.namespace, &name.name).await?, true).await
+    }
+
+    async fn open_object(
+        &self,
+        name: &TableName,
+        object: CatalogObject,
+        has_row_identities: bool,
+    ) -> Result<Relation> {
         let report_other_kind =
             || Error::new(ErrorKind::UndefinedTable, format!("\"{name}\" is not an Iceberg table"));
-        let mut table = match self.pin_object(&name.namespace, &name.name).await? {
+        let mut table = match object {
             CatalogObject::Table(versions) => versions.load_table(&name.version).await?,
-            CatalogObject::View(_) if plain_name.is_some() => return Err(report_other_kind()),
+            CatalogObject::View(_) if has_row_identities => return Err(report_other_kind()),
             CatalogObject::View(view) => return Ok(Relation::View(view)),
         };
-        if plain_name.is_some() {
+        if has_row_identities {
             table = table.with_row_identities().ok_or_else(report_other_kind)?.into();
         }
         if let Some(snapshot_id) = table.get_snapshot_id() {
@@ -158,6 +185,11 @@ impl TableResolver for SnapshotRecorder<'_> {
         let mut catalog_time = self.catalog_time.lock();
         *catalog_time = started_at.elapsed().max(*catalog_time);
         Ok(relation)
+    }
+
+    async fn resolve_policy_table(&self, name: &TableName) -> Result<Relation> {
+        let object = self.pin_without_grant(&name.namespace, &name.name).await?;
+        self.open_object(name, object, false).await
     }
 
     fn find_evolving_table_id(&self, name: &TableName) -> Option<u64> {

@@ -42,6 +42,7 @@ impl NodeService {
         user: &str,
         query_id: QueryId,
     ) -> Result<(NodeId, Option<Arc<Manifest>>)> {
+        self.owners.get_grants(user).check_statistics("a query's profile")?;
         self.owners.check_owner(&self.forwarder, user, query_id).await?;
         if self.monitor.has_finished_query(query_id) {
             return Ok((self.node_id, None));

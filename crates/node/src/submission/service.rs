@@ -98,6 +98,7 @@ impl QueryService for NodeService {
     }
 
     async fn explain(&self, request: QueryRequest, _is_verbose: bool) -> Result<String> {
+        request.session.get_grants().check_statistics("EXPLAIN")?;
         let (session, query) = (request.session.clone(), request.query.clone());
         self.observe_statement(&session, &query, self.explain_or_forward(request)).await
     }
@@ -185,6 +186,7 @@ impl QueryService for NodeService {
     }
 
     async fn get_overview(&self, user: &str) -> Result<Overview> {
+        self.owners.get_grants(user).check_statistics("the list of queries")?;
         Ok(self.monitor.get_overview(&self.owners.get_grants(user)).await)
     }
 

@@ -34,6 +34,7 @@ use tonic::service::interceptor::InterceptedService;
 
 use self::error::convert_error;
 use self::handlers::FlightHandlers;
+use crate::authorization::load_signing_key;
 use crate::drain::CloseSignal;
 use crate::listener::{Admission, accept_connections, discard_input};
 use crate::request_body::run_with_charged_body;
@@ -106,6 +107,7 @@ async fn serve_connection(
 ) -> io::Result<()> {
     let (mut stream, encryption) =
         accept_stream(stream, options.get_tls().as_ref().map(|tls| &tls.flight)).await?;
+    let key_layer = from_fn_with_state(options.clone(), load_signing_key);
     let create_session = move |request: &Request<()>| -> Result<_> {
         admission.check_capacity().and(encryption.clone())?;
         let session = access::create_session(request.metadata(), &options)?;
@@ -119,7 +121,8 @@ async fn serve_connection(
         request.extensions_mut().insert(session);
         Ok(request)
     };
-    let service = TowerToHyperService::new(InterceptedService::new(server, attach_session));
+    let server = Router::new().fallback_service(InterceptedService::new(server, attach_session));
+    let service = TowerToHyperService::new(server.layer(key_layer));
     let connection = http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .keep_alive_interval(PING_INTERVAL)

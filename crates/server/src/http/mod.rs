@@ -27,6 +27,7 @@ use tower_http::compression::predicate::SizeAbove;
 use tower_http::compression::{CompressionLayer, CompressionLevel};
 
 use self::error::ApiError;
+use crate::authorization::load_signing_key;
 use crate::drain::CloseSignal;
 use crate::listener::{Admission, accept_connections};
 use crate::tls::{ClientStream, accept_stream};
@@ -72,7 +73,7 @@ fn create_router(service: Arc<dyn QueryService>, options: &ServerOptions) -> Rou
     let token_routes = get(trino::get_page)
         .head(trino::acknowledge_request)
         .delete(trino::cancel_statement)
-        .layer(Extension(options.clone()));
+        .layer((Extension(options.clone()), Extension(trino::ReadAhead::default())));
     Router::new()
         .route("/v1/queries", post(queries::submit_query))
         .route("/v1/queries/{id}", get(queries::get_status).delete(queries::cancel_query))
@@ -85,6 +86,7 @@ fn create_router(service: Arc<dyn QueryService>, options: &ServerOptions) -> Rou
         .layer(from_fn_with_state(service.clone(), queries::charge_body))
         .merge(ui::create_ui_router())
         .layer(from_fn_with_state(options.clone(), access::identify_user))
+        .layer(from_fn_with_state(options.clone(), load_signing_key))
         .route("/v1/info", get(trino::get_server_info))
         .route("/v1/statement/{id}/{token}", token_routes)
         .route("/metrics", get(get_metrics))

@@ -54,9 +54,10 @@ async fn serve_connection(
     service: Arc<dyn QueryService>,
     options: ServerOptions,
 ) -> io::Result<()> {
-    let users = UserWatcher::new(options.users.clone());
+    let mut users = UserWatcher::new(options.users.clone());
     match startup::start_session(stream, admission, service.get_backends(), &options).await? {
-        Some((wire, session)) => {
+        Some((wire, startup::Login { session, expires_at })) => {
+            users.expires_at = expires_at;
             let cancel = service.get_backends().clone().register_connection(session.get_user());
             Connection::new(wire, session, users, service, cancel)
                 .run(SessionCloser::new(close))

@@ -30,7 +30,10 @@ pub(super) async fn authenticate_client(
     let methods = bound_scram.map(|_| SCRAM_SHA_256_PLUS_METHOD).into_iter();
     let methods: Vec<_> = methods.chain([SCRAM_SHA_256_METHOD]).map(String::from).collect();
     wire.write_message(Authentication::SASL(methods.clone()))?;
-    let initial = read_response(wire).await?.into_sasl_initial_response().map_err(convert_error)?;
+    let initial = read_response(wire, MAX_RESPONSE_BYTES)
+        .await?
+        .into_sasl_initial_response()
+        .map_err(convert_error)?;
     let client_first = (initial.data)
         .filter(|_| methods.contains(&initial.auth_method))
         .ok_or_else(report_malformed_exchange)?;
@@ -40,14 +43,20 @@ pub(super) async fn authenticate_client(
         .map_err(convert_error)?;
 
     wire.write_message(Authentication::SASLContinue(server_first.into()))?;
-    let client_final = read_response(wire).await?.into_sasl_response().map_err(convert_error)?;
+    let client_final = read_response(wire, MAX_RESPONSE_BYTES)
+        .await?
+        .into_sasl_response()
+        .map_err(convert_error)?;
     let server_final =
         exchange.on_client_final_message(&client_final.data).map_err(convert_error)?;
     Ok(wire.write_message(Authentication::SASLFinal(server_final.into()))?)
 }
 
-async fn read_response(wire: &mut Wire) -> Result<PasswordMessageFamily, Failure> {
-    match wire.read_message(MAX_RESPONSE_BYTES).await? {
+pub(super) async fn read_response(
+    wire: &mut Wire,
+    max_bytes: usize,
+) -> Result<PasswordMessageFamily, Failure> {
+    match wire.read_message(max_bytes).await? {
         Some((PgWireFrontendMessage::PasswordMessageFamily(response), _)) => Ok(response),
         Some(_) => Err(report_malformed_exchange().into()),
         None => Err(Failure::Connection(std::io::ErrorKind::UnexpectedEof.into())),

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
 use pgwire::api::auth::protocol_negotiation;
 use pgwire::messages::PgWireFrontendMessage;
+use pgwire::messages::startup::Authentication;
 use pgwire::tokio::server::{MaybeTls, negotiate_tls};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_pgcatalog::Backends;
@@ -15,13 +16,21 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use super::scram::authenticate_client;
+use super::scram::{authenticate_client, read_response};
 use super::wire::{Failure, Wire, create_protocol_error};
 use crate::listener::Admission;
 use crate::tls::report_missing_tls;
-use crate::{ServerOptions, Tls};
+use crate::users::report_failed_login;
+use crate::{OIDC_USER, ServerOptions, Tls, Users};
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_TOKEN_MESSAGE_BYTES: usize = 16 << 10;
+
+pub(super) struct Login {
+    pub(super) session: Session,
+    /// When the token expires that the client logged in with.
+    pub(super) expires_at: Option<SystemTime>,
+}
 
 /// Returns `None` if the connection was refused or carried a `CancelRequest`, which is served
 /// even when the listener is full, and without TLS because older drivers send it so.
@@ -30,7 +39,7 @@ pub(super) async fn start_session(
     admission: Admission,
     backends: &Backends,
     options: &ServerOptions,
-) -> io::Result<Option<(Wire, Session)>> {
+) -> io::Result<Option<(Wire, Login)>> {
     let negotiate = async {
         let tls = options.get_tls();
         let acceptor = tls.as_ref().map(|tls| tls.postgres.clone());
@@ -64,7 +73,7 @@ pub(super) async fn start_session(
             async { log_in(&mut wire, &parameters?, &admission, tls.as_deref(), options).await }
                 .await;
         match session {
-            Ok(session) => Ok(Some((wire, session))),
+            Ok(login) => Ok(Some((wire, login))),
             Err(Failure::Statement(error)) => wire.close_with_error(&error).await.map(|()| None),
             Err(Failure::Connection(error)) => Err(error),
         }
@@ -78,16 +87,21 @@ async fn log_in(
     admission: &Admission,
     tls: Option<&Tls>,
     server_options: &ServerOptions,
-) -> Result<Session, Failure> {
+) -> Result<Login, Failure> {
     let get_name = |key| parameters.get(key).filter(|name| !name.is_empty());
     let user = get_name("user")
         .ok_or_else(|| create_protocol_error("the start-up message has no user"))?;
     let users = server_options.users.load_full();
-    if !users.is_empty() {
-        authenticate_client(wire, tls, user, users.get_password_hash(user)).await?;
+    let (mut user, database, mut expires_at) =
+        (user.clone(), get_name("database").unwrap_or(user), None);
+    if users.expects_signed_token(&user) {
+        let (name, expiry) = verify_token_password(wire, &users).await?;
+        (user, expires_at) = (name, Some(expiry));
+    } else if !users.is_empty() {
+        authenticate_client(wire, tls, &user, users.get_password_hash(&user)).await?;
     }
-    admission.check_user(user)?;
-    let mut session = server_options.create_session(user, get_name("database").unwrap_or(user));
+    admission.check_user(&user)?;
+    let mut session = server_options.create_session(&user, database);
     if let Some(options) = parameters.get("options") {
         apply_options(&mut session, options)?;
     }
@@ -96,7 +110,18 @@ async fn log_in(
             session.set_default(name, value)?;
         }
     }
-    Ok(session)
+    Ok(Login { session, expires_at })
+}
+
+async fn verify_token_password(
+    wire: &mut Wire,
+    users: &Users,
+) -> Result<(String, SystemTime), Failure> {
+    wire.write_message(Authentication::CleartextPassword)?;
+    let response = read_response(wire, MAX_TOKEN_MESSAGE_BYTES).await?.into_password();
+    let token = response.map(|it| it.password).unwrap_or_default();
+    users.load_signing_key(&token).await;
+    Ok(users.verify_signed_token(&token).ok_or_else(|| report_failed_login(OIDC_USER))?)
 }
 
 /// Applies `-c name=value`, `-cname=value` and `--name=value`.

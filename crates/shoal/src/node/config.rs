@@ -39,7 +39,7 @@ pub(super) fn read_config(path: &Path, files: &mut SourceFiles) -> Result<Config
 /// File names in `text` are relative to `directory`.
 fn parse_config(text: &str, directory: &Path, files: &mut SourceFiles) -> Result<Config> {
     let document = parse_document(text)?;
-    let [peer_secret, max_connections, tls, tls_proxy, catalog, users, groups, classes] =
+    let [peer_secret, max_connections, tls, tls_proxy, catalog, users, groups, classes, oidc] =
         Entry::new(&document).get_fields([
             "peer_secret",
             "max_connections",
@@ -49,6 +49,7 @@ fn parse_config(text: &str, directory: &Path, files: &mut SourceFiles) -> Result
             "users",
             "groups",
             "classes",
+            "oidc",
         ])?;
     let mut config = Config {
         peer_secret: peer_secret.parse_string(PeerSecret::new)?,
@@ -61,7 +62,7 @@ fn parse_config(text: &str, directory: &Path, files: &mut SourceFiles) -> Result
         limits: parse_classes(&classes)?,
         user_query_limits: BTreeMap::new(),
     };
-    parse_users(&users, &groups, &mut config)?;
+    parse_users(&users, &groups, &oidc, &mut config)?;
     Ok(config)
 }
 

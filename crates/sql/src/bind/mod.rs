@@ -15,6 +15,7 @@ mod grouping_sets;
 mod joins;
 mod keys;
 mod ordering;
+mod policies;
 mod query;
 mod recursion;
 mod resolution;

@@ -2,14 +2,13 @@
 
 use datafusion::common::{Result, ScalarValue, TableReference};
 use datafusion::datasource::provider_as_source;
-use datafusion::logical_expr::{Expr, Limit, LogicalPlan, LogicalPlanBuilder, lit};
+use datafusion::logical_expr::{Expr, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::TableAlias;
 use shoal_core::{ErrorKind, TableVersion};
 use shoal_functions::error::wrap_error;
 
 use super::from::{BoundRelation, rename_columns};
 use super::{Binder, BoundQuery, OutputColumn};
-use crate::dialects::Dialect;
 use crate::parse::fold_identifier;
 use crate::parse::{TableMention, VersionClause};
 use crate::types::{Bound, Kind, SqlType, create_timestamptz_type, raise_deferred_errors};
@@ -50,14 +49,8 @@ impl Binder<'_> {
         if let Some(view) = sources.views.get(reference) {
             return self.bind_view(view);
         }
-        if let Some((policy, sources)) = sources.policies.get(reference) {
-            let BoundQuery { plan, columns } =
-                self.run_isolated(sources, Dialect::Postgres, |it| {
-                    it.bind_query(&policy.parsed.tree)
-                })?;
-            // No condition moves below `OFFSET 0`, where its error could reveal a hidden row.
-            let barrier = Limit { skip: Some(lit(0_i64).into()), fetch: None, input: plan.into() };
-            return Ok(BoundQuery { plan: LogicalPlan::Limit(barrier), columns });
+        if let Some(policy) = sources.policies.get(reference) {
+            return self.bind_policy(policy);
         }
         let (Some(table), Some(name)) =
             (sources.tables.get(reference), sources.table_names.get(reference))

@@ -18,6 +18,7 @@ mod long_lists;
 mod mentions;
 mod outer_clauses;
 mod parser_steps;
+mod policies;
 mod prepared;
 mod statement;
 mod subqueries;
@@ -47,6 +48,8 @@ pub(crate) use self::long_lists::get_packed_list;
 pub(crate) use self::mentions::{
     TableMention, VersionClause, collect_mentions, parse_table_mention,
 };
+pub use self::policies::check_policy_expression;
+pub(crate) use self::policies::{create_policy_query, deny_policy_table};
 pub use self::prepared::substitute_parameters;
 use self::statement::ParsedQuery;
 pub use self::statement::{CopyFormat, CopyOptions, CursorCommand, Query, Reattach, Statement};

@@ -132,6 +132,12 @@ impl Session {
         Self { grants, ..self }
     }
 
+    /// Returns the session with every setting at its built-in default.
+    pub(crate) fn without_settings(&self) -> Self {
+        let session = Self::new(&self.user, "").with_grants(self.grants.clone());
+        Self { start_times: self.start_times, ..session }
+    }
+
     /// Returns what the user may read and manage.
     pub fn get_grants(&self) -> &Grants {
         &self.grants

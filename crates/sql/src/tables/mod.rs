@@ -81,10 +81,9 @@ pub trait TableResolver: Send + Sync {
         create.await.map(Arc::new)
     }
 
-    /// Returns the query that the user reads in place of the resolved table `name`, to filter its rows
-    /// or mask its columns. Its names are in the table's namespace, and no policy applies to them.
-    fn get_row_policy(&self, _name: &TableName) -> Option<Query> {
-        None
+    /// Like [`Self::resolve_table`], for a table that a policy reads. Its user needs no grant for it.
+    async fn resolve_policy_table(&self, name: &TableName) -> Result<Relation> {
+        self.resolve_table(name).await
     }
 
     /// Returns whether the user may not read `name`, in which case `search_path` skips it.
@@ -104,6 +103,14 @@ pub trait TableResolver: Send + Sync {
     }
 }
 
+/// The query that a user reads in place of `table`. No policy applies to its own tables.
+pub(crate) struct PinnedPolicy {
+    pub(crate) table: TableName,
+    pub(crate) query: Query,
+    pub(crate) masked_columns: Vec<String>,
+    pub(crate) sources: TableSources,
+}
+
 /// What the names in one query, or in one view, refer to.
 #[derive(Default)]
 pub(crate) struct TableSources {
@@ -111,8 +118,8 @@ pub(crate) struct TableSources {
     pub(crate) views: HashMap<TableReference, PinnedView>,
     /// In a view, the columns of each table or view whose schema may have changed since its creation.
     pub(crate) mappings: HashMap<TableReference, Arc<SourceMapping>>,
-    /// The row policy of each entry of `tables` that has one, and the tables of that policy.
-    pub(crate) policies: HashMap<TableReference, (Query, TableSources)>,
+    /// The policy of each entry of `tables` that has one.
+    pub(crate) policies: HashMap<TableReference, PinnedPolicy>,
     /// The resolved name of each entry of `tables`.
     pub(crate) table_names: HashMap<TableReference, TableName>,
     /// The namespace of each table or view that is named without one.
@@ -126,7 +133,8 @@ impl TableSources {
     pub(crate) fn estimate_stack_bytes(&self, query: &Query) -> usize {
         let views = self.views.values();
         let view_bytes = views.map(|view| view.sources.estimate_stack_bytes(&view.body.query));
-        let policy_bytes = self.policies.values().map(|it| it.1.estimate_stack_bytes(&it.0));
+        let policy_bytes =
+            self.policies.values().map(|it| it.sources.estimate_stack_bytes(&it.query));
         query.parsed.stack_bytes + view_bytes.chain(policy_bytes).max().unwrap_or(0)
     }
 }
@@ -138,6 +146,7 @@ pub(crate) async fn resolve_tables(
     view_namespace: Option<&String>,
     search_path: &[String],
     resolver: &dyn TableResolver,
+    is_policy: bool,
 ) -> Result<Vec<(TableReference, TableName, Relation)>> {
     let mut outcomes = HashMap::new();
     let mut relations = Vec::new();
@@ -156,8 +165,14 @@ pub(crate) async fn resolve_tables(
         }
         let new_names = names.iter().unique().filter(|name| !outcomes.contains_key(*name));
         let new_names = new_names.cloned().collect_vec();
-        let new_outcomes =
-            join_all(new_names.iter().map(|name| resolver.resolve_table(name))).await;
+        let new_outcomes = join_all(new_names.iter().map(|name| {
+            if is_policy {
+                resolver.resolve_policy_table(name)
+            } else {
+                resolver.resolve_table(name)
+            }
+        }))
+        .await;
         outcomes.extend(new_names.into_iter().zip(new_outcomes));
 
         let mut unresolved = Vec::new();

@@ -4,6 +4,8 @@ use std::time::SystemTime;
 
 use chrono::{DateTime, Utc};
 use datafusion::common::{DataFusionError, Result, ScalarValue};
+use shoal_core::ErrorKind;
+use shoal_functions::error::wrap_error;
 
 use super::{Bound, Typer};
 use crate::SERVER_VERSION;
@@ -30,6 +32,16 @@ impl Typer {
             }
             _ => Some(self.session.get_user().to_owned()),
         }))
+    }
+
+    /// A missing attribute is an error, since a policy could take NULL for permission.
+    pub(super) fn bind_user_attribute(&self, _: &str, [name]: [Bound; 1]) -> Result<Bound> {
+        let name =
+            self.expect_constant_text("the argument of user_attribute", name)?.unwrap_or_default();
+        let value = self.session.get_grants().find_attribute(&name).ok_or_else(|| {
+            wrap_error(ErrorKind::PermissionDenied, format!("the user has no attribute {name:?}"))
+        })?;
+        Ok(create_text(Some(value.to_owned())))
     }
 
     pub(super) fn bind_setting(

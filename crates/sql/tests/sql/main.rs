@@ -4,6 +4,5 @@ mod allow_list;
 mod datafusion_defects;
 mod fuzz;
 mod planning;
-mod row_policies;
 mod statements;
 mod support;

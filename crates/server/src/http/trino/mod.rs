@@ -13,6 +13,7 @@ mod columns;
 mod commands;
 mod errors;
 mod execution;
+mod read_ahead;
 mod responses;
 mod tokens;
 
@@ -32,6 +33,7 @@ use tokio::time::sleep;
 use self::client_session::{ClientSession, check_user_header, has_parametric_datetime};
 use self::commands::{Decision, interpret_statement};
 use self::execution::{Execution, PendingStatement};
+pub(super) use self::read_ahead::ReadAhead;
 use self::responses::{Reply, Responder};
 use self::tokens::{Position, Token};
 use super::Service;
@@ -71,7 +73,7 @@ pub(super) async fn post_statement(
         status: rejection.status(),
         error: Error::new(ErrorKind::ProtocolViolation, rejection.body_text()),
     })?;
-    check_user_header(&headers, &user)?;
+    check_user_header(&headers, &options.users.load(), &user)?;
     let responder = Responder::new(&*service, &options, &headers).await?;
     let (query_id, retention) = responder.polling.allocate_query_id();
     let mut token = Token::new(user, query_id, has_parametric_datetime(&headers));
@@ -128,13 +130,29 @@ pub(super) async fn get_page(
     State(service): Service,
     Extension(options): Extension<ServerOptions>,
     Extension(admission): Extension<Admission>,
+    Extension(read_ahead): Extension<ReadAhead>,
     Path((_, sealed_token)): Path<(String, String)>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     let responder = Responder::new(&*service, &options, &headers).await?;
     let mut token = responder.open_token(&sealed_token, &admission)?;
     let failed_poll_count = std::mem::take(&mut token.failed_poll_count);
-    let reply = match Execution::new(&*service, &options)?.poll_statement(&mut token).await {
+    let outcome = match read_ahead.take_page(&token).await {
+        Some((reply, next_token)) => {
+            token = next_token;
+            Ok(reply)
+        }
+        None => Execution::new(&*service, &options)?.poll_statement(&mut token).await,
+    };
+    if let Ok(Reply::Rows { is_last: false, .. }) = outcome {
+        let (service, options, mut next_token) = (service.clone(), options.clone(), token.clone());
+        read_ahead.start_page(token.clone(), async move {
+            let reply =
+                Execution::new(&*service, &options)?.poll_statement(&mut next_token).await?;
+            Ok((reply, next_token))
+        });
+    }
+    let reply = match outcome {
         Ok(reply) => reply,
         // Clients repeat an error status only a few times, and without a delay.
         Err(error) if is_poll_failure(&error) && failed_poll_count < MAX_FAILED_POLL_COUNT => {

@@ -20,7 +20,7 @@ const EXPIRY_STEP_SECONDS: u64 = 600;
 const FORMAT_LABEL: &[u8] = b"shoal trino token 1";
 
 /// All that a node needs to continue a statement.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Token {
     /// The authenticated user of the `POST`.
     pub(super) user: String,
@@ -32,7 +32,7 @@ pub(super) struct Token {
     pub(super) position: Position,
 }
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Position {
     /// The statement may not have started. It is in the ledger unless it is inline.
     Start { inline_statement: Option<Vec<u8>>, deadline_seconds: u64 },

@@ -9,17 +9,18 @@
 //! that each read a column twice, the condition doubles at every step.
 //!
 //! And it moves a condition into the operands of `EXCEPT`, where it can fail on a row that is not in
-//! the result.
+//! the result. But it moves none below `OFFSET 0`, where one that cannot fail is safe and prunes files.
 
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{JoinType, NullEquality, Result};
 use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{Expr, Limit, LogicalPlan};
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use shoal_functions::fallibility::can_expr_fail;
 
 use super::inferred_conditions::push_down_conditions;
+use super::limits::is_barrier;
 use crate::optimize::plans::{add_filter, any_node};
 
 /// The most nodes by which repeated definitions may grow a condition in one step.
@@ -49,6 +50,18 @@ impl OptimizerRule for GuardedPushDownFilter {
         while let LogicalPlan::Filter(filter) = input {
             conditions.splice(..0, split_conjunction(&filter.predicate));
             input = &filter.input;
+        }
+        if let LogicalPlan::Limit(limit) = input
+            && is_barrier(limit)?
+        {
+            let (fixed, movable): (Vec<_>, Vec<_>) =
+                conditions.into_iter().cloned().partition(|it| can_expr_fail(it, input.schema()));
+            if movable.is_empty() {
+                return Ok(Transformed::no(plan));
+            }
+            let input = add_filter(limit.input.as_ref().clone(), movable)?.into();
+            let barrier = LogicalPlan::Limit(Limit { input, ..limit.clone() });
+            return add_filter(barrier, fixed).map(Transformed::yes);
         }
         let (fixed, movable): (Vec<_>, Vec<_>) = conditions.into_iter().partition(|it| {
             count_copied_nodes(it, input) > MAX_COPIED_NODE_COUNT

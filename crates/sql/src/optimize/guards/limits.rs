@@ -50,14 +50,20 @@ impl OptimizerRule for GuardedEliminateLimit {
         plan: LogicalPlan,
         config: &dyn OptimizerConfig,
     ) -> Result<Transformed<LogicalPlan>> {
-        if let LogicalPlan::Limit(limit @ Limit { skip: Some(_), .. }) = &plan
-            && matches!(limit.get_skip_type()?, SkipType::Literal(0))
-            && matches!(limit.get_fetch_type()?, FetchType::Literal(None))
+        if let LogicalPlan::Limit(limit) = &plan
+            && is_barrier(limit)?
         {
             return Ok(Transformed::no(plan));
         }
         EliminateLimit::new().rewrite(plan, config)
     }
+}
+
+/// Returns whether `limit` is `OFFSET 0` alone.
+pub(super) fn is_barrier(limit: &Limit) -> Result<bool> {
+    Ok(limit.skip.is_some()
+        && matches!(limit.get_skip_type()?, SkipType::Literal(0))
+        && matches!(limit.get_fetch_type()?, FetchType::Literal(None)))
 }
 
 /// To move a top-n below a join, DataFusion inlines each projection above the join into its keys. If

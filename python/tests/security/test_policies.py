@@ -1,0 +1,252 @@
+"""Row filters and column masks: a tenant's answers equal those on a table of only their rows."""
+
+import re
+import subprocess
+from collections.abc import Iterator
+
+import psycopg
+import pyarrow as pa
+import pytest
+import trino
+from pyiceberg.catalog.sql import SqlCatalog
+
+from shoal_tpch.views import create_view_metadata, register_view
+from support.local_nodes import (
+    PASSWORD,
+    LocalNodes,
+    call_api,
+    connect_postgres,
+    run_query,
+    submit_query,
+)
+from support.trino_client import connect_trino, fetch_rows
+
+TENANTS = [1, 2]
+# Tenant 3 alone has the values on which the queries fail.
+ORDERS = pa.Table.from_pylist(
+    [
+        {
+            "id": index,
+            "tenant": index % 3 + 1,
+            "quantity": 0 if index % 3 == 2 else index % 5 + 1,
+            "code": "secret" if index % 3 == 2 else str(index % 7),
+            "price": index * 10,
+        }
+        for index in range(300)
+    ]
+)
+CONFIG = f"""
+[groups.portal]
+tables = ["sales.orders", "sales.recent", "sales.codes"]
+row_filters."sales.orders" = "tenant = user_attribute('tenant')::bigint -- own rows"
+column_masks."sales.orders.price" = "price / 100 * 100"
+[groups.everything]
+tables = ["*"]
+admin = false
+[groups.hidden_prices]
+column_masks."sales.orders.price" = "-1"
+[users]
+root = {{ password = "{PASSWORD}", admin = true }}
+tenant1 = {{ password = "{PASSWORD}", groups = ["portal"], attributes.tenant = "1" }}
+tenant2 = {{ password = "{PASSWORD}", groups = ["everything", "portal"], attributes.tenant = "2" }}
+unattributed = {{ password = "{PASSWORD}", groups = ["portal"] }}
+[users.two_masks]
+password = "{PASSWORD}"
+groups = ["portal", "hidden_prices"]
+attributes.tenant = "1"
+"""
+QUERIES = [
+    "SELECT count(*), min(id), max(id), max(price), max(code) FROM {0}",
+    "SELECT * FROM {0} ORDER BY id DESC LIMIT 3",
+    "SELECT count(*) FROM {0} WHERE price = 1230 OR price = 1240",
+    "SELECT count(*) FROM {0} WHERE tenant = 3 OR id < 0",
+    "SELECT sum(60 / quantity) FROM {0} WHERE 60 / quantity > 12 AND id > 5",
+    "SELECT count(*) FROM {0} WHERE code::int = 3 AND id = 2",
+    "SELECT count(*) FROM {0} WHERE 1 / (quantity - 1) = 1",
+    "SELECT count(*) FROM {0} WHERE CASE WHEN code = 'secret' THEN id / 0 ELSE 1 END = 1",
+    "SELECT code::int, count(DISTINCT 60 / quantity) FROM {0} GROUP BY 1 HAVING code::int > 2",
+    "SELECT count(*) FROM {0} o JOIN sales.codes c ON o.code::int = c.number WHERE c.number = 3",
+    "SELECT count(*) FROM {0} o JOIN sales.codes c ON o.code = c.name WHERE c.name::int = 3",
+    "SELECT count(*) FROM sales.codes WHERE number IN (SELECT 60 / quantity FROM {0})",
+    "SELECT count(*) FROM sales.codes c WHERE EXISTS (SELECT FROM {0} WHERE code::int = c.number)",
+    "SELECT count(*) FROM {0} a JOIN {0} b ON a.id / a.quantity = b.id WHERE b.code::int < 4",
+    "SELECT count(*) FROM (SELECT code FROM {0} UNION ALL SELECT '1') u WHERE code::int = 1",
+    "SELECT id FROM {0} ORDER BY 60 / quantity, code::int, id LIMIT 2",
+    "SELECT to_json(o)::text FROM {0} o WHERE id < 3",
+    "WITH orders AS (SELECT 3 AS tenant) SELECT count(*) FROM {0}",
+]
+
+
+@pytest.fixture(scope="module")
+def catalog(tmp_path_factory) -> SqlCatalog:
+    directory = tmp_path_factory.mktemp("policies")
+    catalog = SqlCatalog("main", uri=f"sqlite:///{directory}/sqlite", warehouse=directory.as_uri())
+    catalog.create_namespace("sales")
+    orders = catalog.create_table("sales.orders", ORDERS.schema)
+    for start in range(0, len(ORDERS), 100):
+        orders.append(ORDERS.slice(start, 100))
+    tables = {"codes": pa.table({"number": range(7), "name": list("0123456")})}
+    tables["members"] = pa.table({"name": ["member"], "tenant": [2]})
+    for tenant in TENANTS:
+        rows = [it for it in ORDERS.to_pylist() if it["tenant"] == tenant]
+        masked = [it | {"price": it["price"] // 100 * 100} for it in rows]
+        tables[f"expected{tenant}"] = pa.Table.from_pylist(masked)
+    for name, rows in tables.items():
+        catalog.create_table(("sales", name), rows.schema).append(rows)
+    texts = {"postgresql": "SELECT tenant, price FROM sales.orders WHERE id >= 297"}
+    metadata = create_view_metadata("sales", texts, {"tenant": "long", "price": "long"})
+    register_view(catalog, "sales", "recent", metadata)
+    return catalog
+
+
+class CatalogNodes(LocalNodes):
+    catalog_url = ""
+
+    def create_command(self, *arguments: str) -> list:
+        command = [it for it in super().create_command(*arguments) if "--catalog=" not in str(it)]
+        return [*command, f"--catalog={self.catalog_url}"]
+
+
+@pytest.fixture
+def nodes(binary_directory, tmp_path, catalog) -> Iterator[LocalNodes]:
+    with CatalogNodes(binary_directory, tmp_path) as nodes:
+        nodes.catalog_url = catalog.properties["uri"]
+        nodes.config_path.write_text(CONFIG)
+        yield nodes
+
+
+@pytest.fixture
+def node(nodes, monkeypatch) -> dict:
+    """It has every cache, and shares identical queries."""
+    monkeypatch.delenv("SHOAL_TEST_SWITCH")
+    return nodes.start_node()
+
+
+def get_outcome(connection: psycopg.Connection, sql: str) -> list[tuple] | str:
+    try:
+        return sorted(connection.execute(sql).fetchall())
+    except psycopg.Error as error:
+        return str(error)
+
+
+def assert_denied(node: dict, sql: str, user: str) -> None:
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        run_query(node, sql, user)
+
+
+def test_answers_and_errors_equal_those_on_the_rows_of_the_tenant(node, subtests):
+    users = ["root", *(f"tenant{it}" for it in TENANTS)]
+    connections = {user: connect_postgres(node, user) for user in users}
+    for connection in connections.values():
+        connection.execute("SET shoal.workload_class = dashboard")
+    for sql in QUERIES:
+        with subtests.test(sql):
+            # The repetitions meet the caches that the admin and the other tenant have filled.
+            for tenant in TENANTS * 3:
+                get_outcome(connections["root"], sql.format("sales.orders"))
+                expected = get_outcome(connections["root"], sql.format(f"sales.expected{tenant}"))
+                actual = get_outcome(connections[f"tenant{tenant}"], sql.format("sales.orders"))
+                assert actual == expected
+
+
+def test_policy_holds_through_views_time_travel_and_dialects(node, catalog):
+    assert run_query(node, "TABLE sales.recent", "tenant1") == [(1, 2900)]
+    snapshot_id = catalog.load_table("sales.orders").snapshots()[0].snapshot_id
+    sql = f"""SELECT count(*), max(price), (SELECT count(*) FROM sales.orders)
+        FROM sales.orders FOR VERSION AS OF {snapshot_id}"""
+    assert run_query(node, sql, "tenant1") == [(34, 900, 100)]
+    client = connect_trino(
+        node, "tenant1", schema="sales", auth=trino.auth.BasicAuthentication("tenant1", PASSWORD)
+    )
+    assert fetch_rows(client, 'SELECT count(*), max(price) FROM "ORDERS"') == [[100, 2900]]
+    assert run_query(node, "SELECT count(*), count(price) FROM sales.orders", "two_masks") == [
+        (100, 0)
+    ]
+
+
+def test_conditions_of_the_query_still_prune_files(node):
+    def measure_input_bytes(condition: str) -> int:
+        sql = f"SELECT sum(id) FROM sales.orders WHERE 60 / quantity > 1 AND {condition}"
+        query_id = submit_query(node, sql, "tenant1")
+        assert call_api(node, f"/v1/queries/{query_id}/result", "tenant1").ok
+        sql = f"SELECT input_bytes FROM system.queries WHERE query_id = '{query_id}'"
+        return run_query(node, sql, "root")[0][0]
+
+    assert 2 * measure_input_bytes("id < 50") < measure_input_bytes("id <> 50")
+
+
+def test_statistics_are_withheld(node):
+    for sql in [
+        "EXPLAIN SELECT * FROM sales.orders",
+        "EXPLAIN ANALYZE SELECT * FROM sales.orders",
+        'SELECT * FROM sales."orders$files"',
+        "SELECT * FROM system.queries",
+    ]:
+        assert_denied(node, sql, "tenant2")
+    assert run_query(node, 'SELECT count(*) FROM sales."codes$files"', "tenant2") == [(1,)]
+    query_id = submit_query(node, "SELECT count(*) FROM sales.orders", "tenant2")
+    for path in [f"/v1/queries/{query_id}/{it}" for it in ["profile", "progress"]] + [
+        "/v1/overview"
+    ]:
+        assert call_api(node, path, "tenant2").status_code == 403
+
+
+def test_policy_that_cannot_be_applied_denies_access(nodes, node):
+    assert_denied(node, "SELECT count(*) FROM sales.orders", "unattributed")
+    nodes.write_users(
+        renamed='tables = ["*"], column_masks."sales.orders.cost" = "NULL"',
+        mistyped='tables = ["*"], row_filters."sales.orders" = "missing = 1"',
+        viewer='tables = ["*"], row_filters."sales.recent" = "tenant = 1"',
+    )
+    for user in ["renamed", "mistyped", "viewer"]:
+        assert_denied(node, "SELECT count(*) FROM sales.recent", user)
+
+
+def test_policy_reads_other_tables_and_ignores_settings(nodes, node):
+    membership = "tenant IN (SELECT tenant FROM members WHERE name = current_user)"
+    hour = "extract(hour FROM timestamptz '2025-01-01 03:00+00')"
+    nodes.write_users(
+        member=f'tables = ["sales.orders"], row_filters."sales.orders" = "{membership}"',
+        early=f'admin = true, row_filters."Sales.Orders" = "id < {hour}"',
+    )
+    assert run_query(node, "SELECT DISTINCT tenant FROM sales.orders", "member") == [(2,)]
+    assert_denied(node, "TABLE sales.members", "member")
+    with connect_postgres(node, "early") as connection:
+        connection.execute("SET TimeZone = 'Asia/Tokyo'")
+        sql = f"SELECT count(*), {hour} FROM sales.orders"
+        assert connection.execute(sql).fetchall() == [(3, 12)]
+    assert_denied(node, "TABLE system.query_log", "early")
+
+
+def test_saved_result_needs_the_same_policy(nodes, node):
+    states = ['tables = ["*"]']
+    states += [
+        f"""{states[0]}, attributes.tenant = "{tenant}", \
+        row_filters."sales.orders" = "tenant = user_attribute('tenant')::int" """
+        for tenant in TENANTS
+    ]
+    paths = []
+    for state in states:
+        nodes.write_users(maria=state, root="admin = true")
+        query_id = submit_query(node, "SELECT min(id) FROM sales.orders", "maria")
+        paths.append(f"/v1/queries/{query_id}/result")
+        statuses = [call_api(node, path, "maria").status_code for path in paths]
+        assert statuses == [403] * (len(paths) - 1) + [200]
+    assert call_api(node, paths[1], "root").json()["rows"] == [[0]]
+
+
+@pytest.mark.parametrize(
+    "entry",
+    [
+        'row_filters."sales.orders" = "true) OR (true"',
+        'row_filters."sales.orders" = "tenant = $1"',
+        'row_filters."sales.orders" = ""',
+        'row_filters."sales.*" = "false"',
+        'row_filters.sales.orders = "false"',
+        'column_masks."orders.price" = "NULL"',
+    ],
+)
+def test_malformed_policy_keeps_the_node_from_starting(nodes, entry):
+    nodes.config_path.write_text(f'users.maria = {{ password = "{PASSWORD}", {entry} }}')
+    result = subprocess.run(nodes.create_command(), capture_output=True, text=True, timeout=60)
+    assert re.search(r"users\.maria\.(row_filters|column_masks)\.\S+: expected", result.stderr)
