@@ -45,6 +45,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A fair comparison with Trino and DuckDB](peer-comparison.md)
 - [Which claims about rows a plan may rely on](plan-properties.md)
 - [Plan templates](plan-templates.md)
+- [Row filters, masks and single sign-on](policies.md)
 - [Giving DataFusion's SQL PostgreSQL's meaning](postgresql-semantics.md)
 - [Conformance of the client protocols](protocol-conformance.md)
 - [Pruning through expressions](pruning-through-expressions.md)
@@ -72,6 +73,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Tail latency: placement and slow nodes](tail-latency.md)
 - [The target benchmark](target-benchmark.md)
 - [The target run before and after the redesign](target-run.md)
+- [Trino's protocol without a coordinator](trino-protocol.md)
 - [Refusals with half of the CPU idle](uneven-load.md)
 - [Grants that survive the deletion of the last `tables` key](unsafe-defaults.md)
 - [Changing users without a restart](users.md)

@@ -202,7 +202,9 @@ impl Grants {
     pub fn check_write(&self, namespace: &str, name: Option<&str>) -> Result<()> {
         let name = name.unwrap_or(WILDCARD);
         if self.find_policy(namespace, name).is_some() {
-            let message = format!("permission denied to write \"{namespace}.{name}\", on which the user has a row filter or a mask");
+            let message = format!(
+                "permission denied to write \"{namespace}.{name}\", on which the user has a row filter or a mask"
+            );
             return Err(Error::new(ErrorKind::PermissionDenied, message));
         }
         let is_granted =

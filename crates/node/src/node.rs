@@ -248,7 +248,7 @@ impl Node {
                     },
                     ledger.clone(),
                 )
-                .with_writer(options.allows_writes.then_some(writer)),
+                .with_writer(options.allows_writes.then(|| writer.clone())),
             ),
             backends,
             split_options: options.create_split_options(),
@@ -261,6 +261,7 @@ impl Node {
             result_index: result_index.clone(),
             sharing: sharing.clone(),
             owners: QueryOwners::new(options.server.users.clone()),
+            writer,
             token_key: TokenKey::new(options.peer_secret.clone()),
             control: control.clone(),
             drain_expiry: options.server.drain.expiry.clone(),

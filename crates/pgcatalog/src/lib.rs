@@ -27,4 +27,5 @@ pub use catalog::{
     CatalogResult, MetadataSource, QueryLimiter, SystemCatalog, TableEntry, TableKind,
 };
 pub use settings::SettingChange;
+pub use trino_tables::format_type_name as format_trino_type_name;
 pub use type_catalog::find_type_by_name;

@@ -198,7 +198,7 @@ impl Entry {
 }
 
 /// Listings write a decimal without the space that a result's description has.
-pub(crate) fn format_type_name(value_type: &TrinoType) -> String {
+pub fn format_type_name(value_type: &TrinoType) -> String {
     let name = value_type.to_string();
     let mut parts = name.split("decimal(");
     let first = parts.next().map(str::to_owned).into_iter();

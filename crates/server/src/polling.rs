@@ -42,6 +42,9 @@ pub trait PollingService: Send + Sync {
     /// Returns what [`Self::save_statement`] stored.
     async fn load_statement(&self, id: QueryId) -> Result<Bytes>;
 
+    /// Keeps a write that is submitted under `id` from committing, unless it has begun to.
+    async fn abort_write(&self, id: QueryId) -> Result<()>;
+
     /// Waits at most `max_wait` for the outcome. The first page has the `part_index` 0.
     async fn wait_for_page(
         &self,

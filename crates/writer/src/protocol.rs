@@ -250,8 +250,13 @@ impl Writer {
         let first_step = Step::Committing { plan: plan.into(), files, started_at };
         let outcome = self.finish_write(query_id, first_step).await?;
         outcome
-            .ok_or_else(|| Error::new(ErrorKind::Cancelled, "the write has been aborted"))?
+            .ok_or_else(|| Error::new(ErrorKind::WriteConflict, "the write has been aborted"))?
             .map(|(_, row_count)| row_count)
+    }
+
+    /// Keeps any write under `query_id` from committing, unless one has begun to.
+    pub async fn abort_write(&self, query_id: QueryId) -> Result<()> {
+        self.ledger.create_write_step(query_id, 0, &Step::Aborted(None)).await.map(drop)
     }
 
     /// Tasks start before the accept record exists, and another plan's record may get the query's ID.

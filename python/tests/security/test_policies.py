@@ -180,6 +180,8 @@ def test_statistics_are_withheld(node):
         "EXPLAIN SELECT * FROM sales.orders",
         "EXPLAIN ANALYZE SELECT * FROM sales.orders",
         'SELECT * FROM sales."orders$files"',
+        'SELECT * FROM sales."orders$rows"',
+        'SELECT * FROM sales."ORDERS$rows"',
         "SELECT * FROM system.queries",
     ]:
         assert_denied(node, sql, "tenant2")
@@ -216,6 +218,18 @@ def test_policy_reads_other_tables_and_ignores_settings(nodes, node):
         sql = f"SELECT count(*), {hour} FROM sales.orders"
         assert connection.execute(sql).fetchall() == [(3, 12)]
     assert_denied(node, "TABLE system.query_log", "early")
+
+
+def test_user_with_a_policy_cannot_write_its_table(nodes):
+    nodes.write_users(
+        maria='tables = ["*"], write_tables = ["*"], column_masks."sales.orders.price" = "0"'
+    )
+    node = nodes.start_node("--allow-writes")
+    for sql in [
+        "ALTER TABLE sales.orders RENAME TO open",
+        "INSERT INTO sales.orders (id) VALUES (1)",
+    ]:
+        assert_denied(node, sql, "maria")
 
 
 def test_saved_result_needs_the_same_policy(nodes, node):

@@ -60,6 +60,10 @@ impl PollingService for NodeService {
         self.ledger.read_statement(query_id).await
     }
 
+    async fn abort_write(&self, query_id: QueryId) -> Result<()> {
+        self.writer.abort_write(query_id).await
+    }
+
     async fn wait_for_page(
         &self,
         user: &str,

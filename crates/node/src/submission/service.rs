@@ -25,6 +25,7 @@ use shoal_server::{
 };
 use shoal_sql::{Description, Query, Session};
 use shoal_storage::Storage;
+use shoal_writer::Writer;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
@@ -71,6 +72,7 @@ pub(crate) struct NodeService {
     pub(crate) sharing: Arc<QuerySharing>,
     pub(crate) owners: QueryOwners,
     pub(crate) token_key: TokenKey,
+    pub(crate) writer: Arc<Writer>,
     pub(crate) control: ControlHandle,
     pub(crate) forwarder: Arc<Forwarder>,
     pub(crate) store_access: Arc<StoreAccessChecker>,

@@ -7,6 +7,7 @@ use arrow::array::{ArrayRef, BooleanArray, Int64Array, RecordBatch, StringArray}
 use arrow::datatypes::{Field, Schema};
 use serde::{Deserialize, Serialize};
 use shoal_core::{Error, ErrorKind, QueryId, Result};
+use shoal_pgcatalog::format_trino_type_name;
 use shoal_sql::{Query, Session, Statement, TrinoType};
 
 use super::client_session::ClientSession;
@@ -85,17 +86,39 @@ impl<'a> Execution<'a> {
         Ok(Reply::Rows { rows, is_last: next_part_index.is_none() })
     }
 
-    /// A `GET` at another node may be about to start the query, so only an outcome can prevent that.
+    /// A `GET` at another node may be about to start the query. So a read is started to be cancelled,
+    /// and a write is aborted.
     pub(super) async fn cancel_statement(&self, mut token: Token) -> Result<()> {
-        if let Ok(None) = self.start_once(&mut token).await {
+        let is_accepted = match token.position {
+            Position::Start { is_write: true, .. } => {
+                self.find_or_abort_query(&token, true).await?
+            }
+            _ => matches!(self.start_once(&mut token).await, Ok(None)),
+        };
+        if is_accepted {
             self.service.cancel(&token.user, token.query_id).await?;
         }
         Ok(())
     }
 
+    /// Returns whether an earlier request for `token` has submitted its query. If not, one may still do
+    /// so at a paused node, and `aborts_write` keeps that from committing.
+    async fn find_or_abort_query(&self, token: &Token, aborts_write: bool) -> Result<bool> {
+        let find_query = async || match self.service.get_status(&token.user, token.query_id).await {
+            Err(error) if error.kind == ErrorKind::UnknownQuery => Ok(false),
+            status => status.map(|_| true),
+        };
+        match find_query().await? {
+            false if aborts_write => self.polling.abort_write(token.query_id).await?,
+            is_accepted => return Ok(is_accepted),
+        }
+        find_query().await
+    }
+
     /// Moves `token` past [`Position::Start`], or returns the rows of a statement without a query.
     async fn start_once(&self, token: &mut Token) -> Result<Option<RecordBatch>> {
-        let Position::Start { inline_statement, deadline_seconds } = &token.position else {
+        let Position::Start { inline_statement, deadline_seconds, is_write } = &token.position
+        else {
             return Ok(None);
         };
         let mut position = Position::Rows { part_index: 0 };
@@ -116,14 +139,11 @@ impl<'a> Execution<'a> {
         match start.await {
             Ok(Start::Answered(rows)) => return Ok(Some(rows)),
             Ok(Start::Accepted(query_id)) => token.query_id = query_id,
-            // An earlier request for the same token may have succeeded.
-            Err(error) => match self.service.get_status(&token.user, token.query_id).await {
-                Ok(_) => {}
-                Err(lookup_error) if lookup_error.kind == ErrorKind::UnknownQuery => {
+            Err(error) => {
+                if !self.find_or_abort_query(token, *is_write && !is_poll_failure(&error)).await? {
                     return Err(error);
                 }
-                Err(lookup_error) => return Err(lookup_error),
-            },
+            }
         }
         token.position = position;
         Ok(None)
@@ -177,7 +197,7 @@ impl<'a> Execution<'a> {
         let names = types.iter().map(|it| TrinoType::from_field(&Field::new("", it.clone(), true)));
         Ok(create_rows([
             ("Position", Arc::new(Int64Array::from_iter_values(0..types.len() as i64))),
-            ("Type", create_texts(names.map(|it| it.to_string()))),
+            ("Type", create_texts(names.map(|it| format_trino_type_name(&it)))),
         ]))
     }
 
@@ -199,11 +219,21 @@ impl<'a> Execution<'a> {
             ("Catalog", empty_texts.clone()),
             ("Schema", empty_texts.clone()),
             ("Table", empty_texts),
-            ("Type", create_texts(fields.iter().map(|it| TrinoType::from_field(it).to_string()))),
+            (
+                "Type",
+                create_texts(
+                    fields.iter().map(|it| format_trino_type_name(&TrinoType::from_field(it))),
+                ),
+            ),
             ("Type Size", Arc::new(Int64Array::from(vec![0; column_count]))),
             ("Aliased", Arc::new(BooleanArray::from(vec![false; column_count]))),
         ]))
     }
+}
+
+/// Returns whether the same request may succeed later, or at another node.
+pub(super) fn is_poll_failure(error: &Error) -> bool {
+    matches!(error.kind, ErrorKind::Unavailable | ErrorKind::TooManyConnections)
 }
 
 /// Returns the rows of `SHOW SESSION`, or of one setting.

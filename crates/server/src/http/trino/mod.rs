@@ -32,7 +32,7 @@ use tokio::time::sleep;
 
 use self::client_session::{ClientSession, check_user_header, has_parametric_datetime};
 use self::commands::{Decision, interpret_statement};
-use self::execution::{Execution, PendingStatement};
+use self::execution::{Execution, PendingStatement, is_poll_failure};
 pub(super) use self::read_ahead::ReadAhead;
 use self::responses::{Reply, Responder};
 use self::tokens::{Position, Token};
@@ -97,8 +97,12 @@ async fn open_statement(
         Decision::Complete(update) => return Ok(Reply::Updated(update)),
         Decision::Defer { task, sql, script } => (task, sql, script),
     };
+    let is_write = script
+        .get_only_statement()
+        .and_then(Statement::get_query)
+        .is_some_and(|it| it.get_write().is_some());
     if let Some(Statement::Query(query)) = script.get_only_statement()
-        && query.get_write().is_none()
+        && !is_write
         && session.get_workload_class() == WorkloadClass::Dashboard
     {
         match service.submit(QueryRequest::new(session, query.clone(), Vec::new())).await {
@@ -121,7 +125,7 @@ async fn open_statement(
     };
     // A later start could follow the deletion of the records that exclude a second one.
     let deadline_seconds = (polling.get_cluster_time() + retention).as_secs();
-    token.position = Position::Start { inline_statement, deadline_seconds };
+    token.position = Position::Start { inline_statement, deadline_seconds, is_write };
     Ok(Reply::Pending)
 }
 
@@ -182,9 +186,4 @@ pub(super) async fn cancel_statement(
     let token = responder.open_token(&sealed_token, &admission)?;
     Execution::new(&*service, &options)?.cancel_statement(token).await?;
     Ok(StatusCode::NO_CONTENT.into_response())
-}
-
-/// Returns whether the same request may succeed later, or at another node.
-fn is_poll_failure(error: &Error) -> bool {
-    matches!(error.kind, ErrorKind::Unavailable | ErrorKind::TooManyConnections)
 }

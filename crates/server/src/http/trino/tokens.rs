@@ -35,7 +35,7 @@ pub(super) struct Token {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Position {
     /// The statement may not have started. It is in the ledger unless it is inline.
-    Start { inline_statement: Option<Vec<u8>>, deadline_seconds: u64 },
+    Start { inline_statement: Option<Vec<u8>>, deadline_seconds: u64, is_write: bool },
     /// The query is accepted, and its rows from this part on are next.
     Rows { part_index: usize },
     /// The query of `EXPLAIN ANALYZE` is accepted.
