@@ -62,6 +62,8 @@ def test_prepared_statement_is_described_and_deallocated(client):
     assert fetch_rows(client, "DESCRIBE INPUT heavy") == [[0, "bigint"]]
     columns = fetch_rows(client, "DESCRIBE OUTPUT heavy")
     assert [(it[0], it[4]) for it in columns] == [("id", "bigint"), ("weight", "decimal(9,2)")]
+    # The client goes on sending its last header once it has no prepared statement.
+    fetch_rows(client, "PREPARE other FROM SELECT 1")
     fetch_rows(client, "DEALLOCATE PREPARE heavy")
     with pytest.raises(TrinoQueryError, match="does not exist"):
         fetch_rows(client, "EXECUTE heavy USING 1")

@@ -142,7 +142,7 @@ def test_answers_and_errors_equal_those_on_the_rows_of_the_tenant(node, subtests
     for sql in QUERIES:
         with subtests.test(sql):
             # The repetitions meet the caches that the admin and the other tenant have filled.
-            for tenant in TENANTS * 3:
+            for tenant in TENANTS * 8:
                 get_outcome(connections["root"], sql.format("sales.orders"))
                 expected = get_outcome(connections["root"], sql.format(f"sales.expected{tenant}"))
                 actual = get_outcome(connections[f"tenant{tenant}"], sql.format("sales.orders"))
