@@ -17,6 +17,9 @@ Two thirds of its latency were waits for the store, and the two writes were most
 | Failures | They get an accept record | They may have left files under the provisional ID |
 | When does a query start before the catalog's answer? | If under 5% of the node's recent lookups of the table found a change | Always: [the first analysis](catalog-check.md) expected 12% of misses with a commit every 3 s |
 
+[A cached refresh](../docs/measurements/scheduling.md#a-cached-refresh) has the figures, which include the gains of plan templates and shared results. The parts of the short
+path were not measured apart. A run of the fault suite with zones had 258 short queries among 764, and no violation.
+
 On the daily cluster 44% of the queries were predicted, and 1.9% of those started again.
 
 ## What failed
@@ -30,6 +33,8 @@ On the daily cluster 44% of the queries were predicted, and 1.9% of those starte
 - **Scans within the driver's zone** for cheap queries, to cut the fan-out to a third: see [cache capacity](cache-capacity.md).
 
 ## Not done
+
+A compaction's new files are still loaded by the first query that needs them, and new nodes fill their caches from the store.
 
 The control thread still takes about 1.8 ms of a cached refresh, of which the scheduler is a quarter. The rest is system calls and wake-ups.
 A query with tasks on every node still uses every node.
