@@ -22,7 +22,7 @@ pub struct Exchange {
 }
 
 /// Slices are combined until they have this size, or a full batch of rows.
-const MAX_BATCH_BYTES: usize = 8 << 20;
+pub(super) const MAX_BATCH_BYTES: usize = 8 << 20;
 
 /// Rows that can be read any number of times, as a recursive query does.
 #[derive(Clone)]

@@ -4,6 +4,7 @@ mod adapter;
 mod compaction;
 mod concat;
 mod exchange;
+mod external_sort;
 pub(crate) mod key_filter;
 mod packed_sort;
 mod positional_window;

@@ -19,14 +19,14 @@ use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::physical_expr::LexOrdering;
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr_common::utils::evaluate_expressions_to_arrays;
-use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 use shoal_core::check_preemption;
 use shoal_vector::loops::fold_values;
 
-use super::{BatchStream, OperatorExec, RowSource, StreamOperator};
+use super::external_sort::sort_externally;
+use super::{BatchStream, OperatorExec, StreamOperator};
 use crate::PlanRef;
 
 /// A larger input goes to DataFusion's sort, which can spill.
@@ -125,9 +125,7 @@ impl PackedSort {
                 || reservation.size() + size_bytes > MAX_MEMORY_BYTES
                 || reservation.try_grow(size_bytes).is_err()
             {
-                let rows = stream::iter(buffered).map(Ok).chain(batches).boxed();
-                let leaf = RowSource::create_single_use_leaf(rows, schema);
-                return Ok(SortExec::new(self.ordering, leaf).execute(0, context)?.boxed());
+                return sort_externally(self.ordering, buffered, batches, schema, &context);
             }
         }
         if buffered.is_empty() {
