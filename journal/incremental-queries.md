@@ -47,3 +47,48 @@ The price is that the evaluator caches the columns of its queries a second time,
 - **The result index under the evaluator.** Its coverage changed between runs, and each change subtracted or added a million rows. Only scans
   of over half the cache use it.
 - A removed file may have been overwritten by a recreated table, so its rows are read only from the caches.
+- **Subtracting and adding the rows of a compacted day** took 1 to 4 s for large groupings and joins. Equal rows now cancel by
+  sums of their hashes: top shippers over 7 days fell from 1,676 and 1,046 ms to 425 and 190 in those two refreshes. Changed keys are found
+  through value indexes, which took a join of facts from about 150 ms to 40. The two were built together.
+- **The filter of a key set** was taken as exact within one segment's range, although keys outside it share its bits. That was harmless until
+  moved rows made the two sides read different segments. The differential test caught it.
+- **Outputs of millions of groups** took 8 s to build, and were built again and again. They are now refused above 128 MiB.
+
+## Measurements
+
+One node of 12 GiB on the dense lake. Other work kept the machine's load between 10 and 70, which alone moves CPU times by half.
+
+`wallboard` with 4 threads, 624 queries a minute, 70 s of warm-up and 70 s that include the compaction of the newest days, in one run each.
+Samples of 60 and 20 answers of the last row matched DuckDB.
+
+| Build | CPU-seconds a query | p99 |
+|---|---|---|
+| `7cca302` | 0.149 | 6.2 s |
+| Today's, with `no-query-sharing` | 0.074 | 1.4 s |
+| Incremental, before moved rows cancelled | 0.105 | 4.6 s |
+| Incremental | 0.065; 0.043 when the machine was nearly idle | 1.5 s; 1.0 s |
+
+That is 1/2.3 to 1/3.5 of the old cost, where 1/8 is required, and most of it comes from faster operators. In these runs a query still added or
+subtracted 600,000 rows on average, against 2,000 in a plain refresh. First runs, compactions and the join with a mean are the likely causes.
+
+Hard panels with 2 threads and one change before each refresh: CPU ms, as the mean of six refreshes, against the least of three new queries
+that ran after them. The period has a dimension commit, but no compaction of a whole day. **The geometric mean of the 23 ratios is 0.49,** where 0.35 is required.
+
+| Panel, longest range | Refresh | New | What remains |
+|---|--:|--:|---|
+| Latest event | 39 | 439 | Reading the bounds and keys of 27 million rows |
+| Percentiles | 34 | 239 | Copying the lists of the changed groups |
+| Subtotals; top shippers; comparison of periods | 15; 22; 25 | 79; 107; 92 | About 10 ms outside the evaluator |
+| Invoiced margin; delays by carrier | 34; 107 | 90; 186 | The median of the second is 39 |
+| Industry ranking | 93 | 119 | Its window has 11 partitions, and all change |
+| Shipper mean | 204 | 193 | The subquery's result changes, so the join starts again |
+| Distinct customers; top lanes | 240; 299 | 454; 263 | Not incremental. Over their short ranges: 24 against 62, and 15 against 34 |
+
+Not measured: several nodes, a cache that is short, faults under load, and the cost of the extra request to never-repeating queries.
+
+## Planted bugs
+
+`test_incremental_queries.py` failed for twelve of thirteen: a state that ignores deletes, ranges, a file's generation, the plan, a broadcast
+input, a joined table, a window's other rows, a removed extreme, a removed top row, a short top-N, its cutoff, or a discarded partition.
+The last three needed a further panel and a faster range, and are found only if the evaluator survives long enough.
+It did not notice ignoring a change that reaches the probe rows through another joined table, probably because its plans have no such chain.
