@@ -38,6 +38,12 @@ def test_rows_and_types_of_tables(cluster, user):
     assert [column.name for column in cursor.description] == ["id"]
 
 
+def test_whole_floats_keep_their_fraction(cluster):
+    client = connect_trino(cluster.nodes[0], legacy_primitive_types=True)
+    rows = fetch_rows(client, "SELECT 1e0, REAL '-2', ARRAY[0e0], 1e20, nan()")
+    assert repr(rows) == "[[1.0, -2.0, [0.0], 1e+20, 'NaN']]"
+
+
 def test_nested_values_and_special_floats(client):
     sql = """SELECT MAP(ARRAY[1, 2], ARRAY['a"', NULL]), CAST(ROW(1, ARRAY[2.5]) AS
         ROW(a integer, b ARRAY(decimal(2, 1)))), -infinity(), NULL"""

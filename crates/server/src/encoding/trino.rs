@@ -62,8 +62,8 @@ pub(super) fn create_writer(value_type: &TrinoType, array: &ArrayRef) -> Result<
         }
         (Boolean, _) => create_json_writer(Type::BOOL),
         (TinyInt | SmallInt | Integer | BigInt, _) => create_json_writer(Type::INT8),
-        (Real, _) => create_json_writer(Type::FLOAT4),
-        (Double, _) => create_json_writer(Type::FLOAT8),
+        (Real, _) => create_json_writer(Type::FLOAT4).map(keep_fraction),
+        (Double, _) => create_json_writer(Type::FLOAT8).map(keep_fraction),
         (Varchar(_), _) => create_json_writer(Type::TEXT),
         (&Decimal(_, scale), &DataType::Decimal128(_, stored)) if stored == scale as i8 => {
             create_json_writer(Type::NUMERIC)
@@ -85,6 +85,17 @@ pub(super) fn create_writer(value_type: &TrinoType, array: &ArrayRef) -> Result<
             }
         },
     }
+}
+
+/// Appends `.0` to a whole float, which a client would otherwise parse as an integer.
+fn keep_fraction(writer: ValueWriter) -> ValueWriter {
+    Box::new(move |row, output| {
+        let start = output.len();
+        writer(row, output);
+        if output[start..].iter().all(|&byte| byte.is_ascii_digit() || byte == b'-') {
+            output.put_slice(b".0");
+        }
+    })
 }
 
 fn create_encoder(value_type: &TrinoType, array: &ArrayRef) -> Result<ColumnEncoder> {
