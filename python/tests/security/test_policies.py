@@ -264,3 +264,10 @@ def test_malformed_policy_keeps_the_node_from_starting(nodes, entry):
     nodes.config_path.write_text(f'users.maria = {{ password = "{PASSWORD}", {entry} }}')
     result = subprocess.run(nodes.create_command(), capture_output=True, text=True, timeout=60)
     assert re.search(r"users\.maria\.(row_filters|column_masks)\.\S+: expected", result.stderr)
+
+
+@pytest.mark.xfail(strict=True, reason="nothing checks that a policy's table exists")
+def test_policy_of_an_unknown_table_denies_access(nodes, node):
+    nodes.write_users(maria='tables = ["*"], row_filters."sales.order" = "tenant = 1"')
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        run_query(node, "SELECT count(*) FROM sales.orders", "maria")
