@@ -117,6 +117,8 @@ def test_commits_alternate_with_those_of_pyiceberg(cluster, connection):
 def test_drop_and_rename_delete_no_file(cluster, connection):
     connection.execute("CREATE TABLE db.f AS SELECT 1 AS id")
     table, name = cluster.load_table("db.f"), "db.f"
+    # A speculative copy of the writing task may have left another file.
+    (data_path,) = [it.file.file_path for it in table.scan().plan_files()]
     if cluster.can_rename:
         connection.execute("CREATE TABLE db.taken (id int)")
         with pytest.raises(errors.DuplicateTable):
@@ -140,7 +142,7 @@ def test_drop_and_rename_delete_no_file(cluster, connection):
             connection.execute(sql)
     connection.execute(f"DROP TABLE IF EXISTS {name} CASCADE")
     # SeaweedFS deletes the files itself.
-    assert cluster.server.url.startswith("http:") or len(cluster.list_parquet_files(table)) == 1
+    assert cluster.server.url.startswith("http:") or data_path in cluster.list_parquet_files(table)
 
 
 def test_schema_is_dropped_only_if_it_is_empty(cluster, connection):
