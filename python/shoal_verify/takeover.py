@@ -11,6 +11,8 @@ from contextlib import contextmanager
 from itertools import cycle
 from urllib.request import urlopen
 
+import psycopg
+
 from shoal_check.client import Failure
 from shoal_check.cluster import START_TIMEOUT_SECONDS, get_binary_directory
 from shoal_verify.cases import Case, check_case, connect
@@ -50,6 +52,10 @@ def _check_case(driver_dsn: str, dsn: str, case: Case, accept: Future[None]) -> 
         with connect(driver_dsn, case.settings) as connection:
             connection.add_notice_handler(lambda it: record_notice(it.message_primary or ""))
             failure = case.check(connection, case.sql)
+    except psycopg.OperationalError:
+        # Under load a peer may finish the query, and the kill then interrupts the rest of `check`.
+        if not query_ids:
+            raise
     finally:
         if not accept.done():
             accept.set_result(None)

@@ -110,6 +110,7 @@ def read_view(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[...
         ("trino", "nan > 1 OR nan >= revenue OR 1 < nan OR nan = nan", "boolean", "False"),
         ("trino", "nan <> nan AND revenue > 1 AND revenue = revenue", "boolean", "True"),
         ("trino", "CASE charge WHEN 12345.67 THEN 1 END", "int", "1"),
+        ("trino", "12345.67 BETWEEN charge AND charge", "boolean", "True"),
         ("trino", "date(CAST(zoned AS timestamp(6) with time zone))", "date", "2024-07-05"),
         ("trino", "nan > nothing", "boolean", "None"),
     ],
