@@ -1,4 +1,4 @@
-//! DataFusion's functions whose names neither PostgreSQL nor Trino has.
+//! The functions whose names neither PostgreSQL nor Trino has. Most are DataFusion's.
 
 use shoal_functions::strings;
 
@@ -23,6 +23,7 @@ pub(super) const FUNCTIONS: &[Function] = &[
     define("datepart", "any, any", Sql("date_part(x1, x2)")),
     define("datetrunc", "any, any", Sql("date_trunc(x1, x2)")),
     define("today", "", Sql("current_date")),
+    define("user_attribute", "text", rule!(bind_user_attribute)),
     define("date_bin", "interval, any", rule!(bind_date_bin)),
     define("to_timestamp_seconds", "any", rule!(bind_from_units)),
     define("to_timestamp_millis", "any", rule!(bind_from_units)),

@@ -184,7 +184,6 @@ pub(super) const FUNCTIONS: &[Function] = &[
     define("current_user current_role session_user user", "", rule!(bind_session_value)),
     define("current_database current_catalog", "", rule!(bind_session_value)),
     define("current_schema", "", rule!(bind_session_value)),
-    define("user_attribute", "text", rule!(bind_user_attribute)),
     define("version", "", rule!(bind_session_value)),
     define("current_setting", "text, bool=false", rule!(bind_setting)),
     // Connection pools call this on release. No advisory lock can exist.
