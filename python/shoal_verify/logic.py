@@ -1,7 +1,8 @@
 """The sqllogictest files under `tests/sql`, and the tables that they read.
 
-A record is `query`, `statement error` with an `(SQLSTATE)` or a pattern, or `statement ok` with a
-`SET` that applies to the rest of its file. Values are in PostgreSQL's text format.
+A record is `query`, `statement error` or `query error` with an `(SQLSTATE)` or a pattern, or
+`statement ok` with a `SET` that applies to the rest of its file. Values are in PostgreSQL's text
+format.
 """
 
 import re
@@ -73,7 +74,7 @@ def record_results(path: Path, fetch_result: Callable[[Record], tuple[int, list[
     text = path.read_text()
     position = 0
     for record in read_records(path):
-        if record.header.startswith("query "):
+        if re.match(r"query (?!error )", record.header):
             column_count, lines = fetch_result(record)
             start = text.index(f"{record.header}\n{record.sql}\n", position)
             end = (text + "\n").index("\n\n", start)
@@ -109,8 +110,8 @@ def format_value(value: bytes | None, type_oid: int) -> str:
 
 
 def _check_record(record: Record, connection: Connection, sql: str) -> Failure | None:
-    expected_error = record.header.removeprefix("statement error ")
-    is_query = record.header.startswith("query ")
+    expected_error = re.sub(r"^(statement|query) error ", "", record.header)
+    is_query = expected_error == record.header
     try:
         result = connection.execute(sql).pgresult
     except psycopg.Error as error:
