@@ -396,6 +396,28 @@ The burst of seed 305 caused no refusal, so `admission` checked nothing. Without
     timely outcome. Their accept records were written after their manifests, and were still there 75 s after the load.
     I infer that only the complete listing, of 120 s, finds them. No client sees that, and it is not fixed.
 
+## The sixth checker
+
+A model that wrote none of the code recorded clients of four nodes at `a8bd36bb`, twice for 170 s, on a PostgreSQL catalog and with query
+sharing on. The faults were 14 kills (one of all nodes), 18 pauses, 4 drains, cancels, 72 lost or late catalog messages and 13 ledger faults.
+It found no violation, and detected all seven errors that it planted.
+
+| Promise | Evidence |
+|---|---|
+| Exact, never stale | 17,330 reads equal DuckDB's on their snapshots. 6,137 were incremental and 9,641 shared |
+| One outcome and one log row for each ID | Each ID was reattached at a random node; 16,272 took the short path |
+| A confirmed write applies once, a failed one not at all | 260 and 126 writes, beside 73 by pyiceberg |
+
+It did not cover partitions, clock skew, retention, results over 1 MiB, grants, Flight or Trino's protocol.
+
+Its review of the changed tests found these weaker, and they still are:
+
+- Most fault tests and all differential modes run with `no-query-sharing`, so that a repeated query executes. They miss the default.
+- `measure_imbalance` ignores the stages of a plan that was not chosen, even if they ran.
+- No case covers the fallback from a fused sum that overflows.
+- The test of the planning timeout allows 5 s of overrun, where its expected failure allowed 2 s.
+- The simulator has neither writes nor queries that follow an identical one.
+
 ## Bugs planted in the engine
 
 Five of the simulator's six bugs, each in a dev build, on 8 nodes for 60 s with 160,000 rows. The
