@@ -71,8 +71,12 @@ failed 2 to 16 queries on broken connections, which at such a rate can exceed 1%
 | `7cca302` | 3 nodes of 2 threads, on a busy machine | `full`, 1,162 a minute | 72% and 66% | 0.31 and 0.32 | Admission, at about 70% CPU use |
 | `12f4411`, with the REST history on demand | The daily cluster with 11 GiB a node, for lack of memory | `full`, 4,926 a minute | 89% | 0.22 | [The caches' capacity](cache-capacity.md). 67% CPU use |
 | The same, with `--disable warming` | The same | The same | 95% | 0.19 | Admission, at 63% CPU use |
+| `a8bd36bb` | The daily cluster, 14 GiB a node | `full`, 4,936 a minute | 100% | 0.125 | Not saturated. Tasks are 84 ms of a query's CPU: the portal 29%, drill-downs 28%, analysts 26%, wallboards 18%. A query has 90 tasks on 4.6 nodes |
 
-In the last run, wallboards took 31% of the compute time, drill-downs and the portal 26% each, and analysts 17%. The costliest templates were
+The costliest templates at `a8bd36bb` were `analyst_three_facts` (11%), `portal_billing_page` and `tableau_delays_by_carrier` (7% each): all joins of facts.
+Its gain over `12f4411` mixes the later commits with 3 GiB more memory a node. Each row is one run, and the builds were not alternated.
+
+In the run with `--disable warming`, wallboards took 31% of the compute time, drill-downs and the portal 26% each, and analysts 17%. The costliest templates were
 `grafana_latest_event` (11.6%), `superset_top_lanes` (6.0% in wallboards), `portal_billing_page` and `analyst_dwell_time` (5.9% each). A profile of a run with three copies of the data had
 Parquet decoding at 18%, the loading of join indexes at 11%, the allocator and the memory guard at 14%, and the building of value indexes at 6%.
 Only that run's answers were checked: 98 matched DuckDB. No phase with faults was run.
