@@ -41,3 +41,8 @@ Each ran once, with phases of different lengths. CPU-seconds are for the whole r
 The first row had converged when the rule that a zone with short caches spans the others moved every task to a cold node. That rule is gone.
 The allocator's gain was not measured apart here. The last row's refusals in the healthy phase are unexplained; only healthy phases of 180 s have them at that rate.
 One node had read 10 GB from the store, only 3 GB of it for winning tasks. The evaluator and the split filters are the suspects.
+
+## The question before the third set of machines
+
+Why are queries refused in the healthy phase, with half of the CPU idle? The daily cluster does not show it. This run records each node's counters and
+its threads' CPU time every 2 s, through a compaction, a replacement and a silent zone. The next build then runs on the same lake, to see which fixes hold.
