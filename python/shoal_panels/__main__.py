@@ -15,8 +15,8 @@ from shoal_panels.measurement import (
     measure_rounds,
 )
 from shoal_panels.outputs import report_outputs
-from shoal_panels.peers import PEERS
 from shoal_panels.report import format_growth, format_report, format_worst_templates
+from shoal_peers.storage_engines import STORAGE_ENGINES
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -41,7 +41,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     add_mode(
         "--peers",
-        choices=PEERS,
+        choices=STORAGE_ENGINES,
         nargs="+",
         default=[],
         help="compare with the first of these on its own storage, and with the fastest of them",

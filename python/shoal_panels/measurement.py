@@ -23,8 +23,8 @@ from shoal_check.compare import ExpectedResult, find_difference
 from shoal_check.history import read_histories
 from shoal_check.parquet_reference import ParquetReference
 from shoal_panels.cases import Case, run_bench
-from shoal_panels.peers import PEERS
 from shoal_peers.engine import format_rows, measure_process_cpu_seconds
+from shoal_peers.storage_engines import STORAGE_ENGINES
 from shoal_peers.workspace import WAREHOUSE_URL, create_store_environment, run_store
 
 # Nodes release a query's outputs and update the ledger after its last row. That CPU time counts.
@@ -111,7 +111,8 @@ class Engines:
         for name in options.peers:
             peer_directory = (options.peer_dir or Path(directory)) / name
             peer_directory.mkdir(parents=True, exist_ok=True)
-            peer = PEERS[name](reference.format_current_scans(), peer_directory, options.threads)
+            scans = reference.format_current_scans()
+            peer = STORAGE_ENGINES[name](scans, peer_directory, options.threads)
             self._peers.append(stack.enter_context(closing(peer)))
 
     def commit_changes(self) -> None:
@@ -145,9 +146,9 @@ class Engines:
     def run_peers(self, sql: str, expected: ExpectedResult) -> Iterator[Execution]:
         """Yield the second of two runs on each peer. Only its row count is checked."""
         for peer in self._peers:
-            peer.count_rows(sql)
+            peer.run_query(sql, "freight")
             start_cpu_seconds, start = time.process_time(), time.monotonic()
-            if (row_count := peer.count_rows(sql)) != len(expected.rows):
+            if (row_count := len(peer.run_query(sql, "freight"))) != len(expected.rows):
                 raise SystemExit(f"error: {type(peer).__name__} returned {row_count} rows: {sql}")
             yield Execution(time.process_time() - start_cpu_seconds, time.monotonic() - start)
 

@@ -10,7 +10,7 @@ from shoal_check.evidence import save_evidence
 from shoal_peers.comparison import MEASURES, Comparison
 from shoal_peers.duckdb_engine import DUCKDB_ENGINES
 from shoal_peers.engine import WrongAnswerError
-from shoal_peers.mixed import compare_mixed_throughput
+from shoal_peers.mixed import DEFAULT_PANELS, compare_mixed_panels
 from shoal_peers.results import Results
 from shoal_peers.shoal_engine import SHOAL_ENGINES
 from shoal_peers.trino_engine import TRINO_ENGINES
@@ -32,17 +32,20 @@ def create_list_parser(choices: Sequence[str]) -> Callable[[str], list[str]]:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="python -m shoal_peers",
-        description="Measure Shoal, Trino and DuckDB in turn, and check every answer.",
+        description="Measure Shoal, Trino, DuckDB and ClickHouse in turn, and check every answer.",
         epilog="Shoal's programs come from SHOAL_BIN_DIR. Arguments after -- are the lake options "
         "of shoal-bench.",
         formatter_class=argparse.ArgumentDefaultsHelpFormatter,
     )
     add = parser.add_argument
     add("--output", type=Path, default="target/peers", help="data, logs and results; reused")
-    for option, choices in (("--engines", ENGINES), ("--measures", MEASURES)):
-        add(option, type=create_list_parser(choices), default=",".join(choices), help="a list")
+    parse_engines = create_list_parser((*ENGINES, "clickhouse"))
+    add("--engines", type=parse_engines, default=",".join(ENGINES), help="a list")
+    add("--measures", type=create_list_parser(MEASURES), default=",".join(MEASURES), help="a list")
     add("--runs", type=int, default=3, help="repetitions of cpu and tpch")
     add("--query-count", type=int, default=240, help="dashboard queries in each run of cpu")
+    add("--panels", type=Path, nargs="+", default=DEFAULT_PANELS, help="templates, for --mixed")
+    add("--template-runs", type=int, default=3, help="runs of --mixed that time each template")
     add("--step-seconds", type=int, default=60, help="the least length of a capacity step")
     add("--step-queries", type=int, default=200, help="the least queries in a capacity step")
     add("--scale-factor", type=float, default=10, help="of TPC-H")
@@ -58,6 +61,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.trino is None and set(arguments.engines) & set(TRINO_ENGINES):
         parser.error("set --trino, or leave trino-none and trino-task out of --engines")
+    if "clickhouse" in arguments.engines and "--mixed" not in arguments.lake_arguments:
+        parser.error("the engine clickhouse requires -- --mixed")
     return arguments
 
 
@@ -68,7 +73,7 @@ def main() -> int:
         results = Results(workspace.directory / "results.jsonl")
         try:
             if workspace.is_mixed:
-                compare_mixed_throughput(workspace, results)
+                compare_mixed_panels(workspace, results)
             else:
                 Comparison(workspace, results).measure_engines()
         except WrongAnswerError as error:

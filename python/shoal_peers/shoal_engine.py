@@ -1,6 +1,8 @@
 """A Shoal cluster on the stand-in, with the ledger on it too."""
 
 import re
+import sys
+import time
 import uuid
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -14,6 +16,8 @@ from shoal_check.cluster import Cluster, run_cluster
 from shoal_peers.workspace import CORE_COUNT, WAREHOUSE_URL, Workspace, create_store_environment
 
 SHOAL_ENGINES = ("shoal", "shoal-cold", "shoal-small-cache", "shoal-no-cache")
+MAX_RESUBMISSION_COUNT = 100
+RESUBMISSION_DELAY_SECONDS = 0.1
 
 
 class Shoal:
@@ -28,6 +32,12 @@ class Shoal:
         with psycopg.connect(dsn, autocommit=True, sslmode="disable") as connection:
             # Each run of TPC-H has the same texts, so cached results would answer most of it.
             connection.execute(f"SET search_path = {namespace}; SET shoal.fragment_cache = off")
+            for _ in range(MAX_RESUBMISSION_COUNT):
+                try:
+                    return connection.execute(sql).fetchall()
+                except psycopg.errors.InsufficientResources as error:
+                    print(f"shoal: resubmitting after a refusal: {error}", file=sys.stderr)
+                    time.sleep(RESUBMISSION_DELAY_SECONDS)
             return connection.execute(sql).fetchall()
 
     def count_fetched_bytes(self) -> float:

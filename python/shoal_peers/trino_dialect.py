@@ -1,6 +1,7 @@
 """Translates the mixed benchmark's PostgreSQL queries for Trino."""
 
 import re
+from functools import cache
 
 import sqlglot
 from sqlglot import exp
@@ -9,6 +10,7 @@ TIMESTAMP_PATTERN = re.compile(r"\d{4}-\d\d-\d\d \d\d:\d\d:\d\d")
 DATE_COLUMN_SUFFIX = "_date"
 
 
+@cache
 def translate_query(sql: str) -> str:
     """Trino has no exact percentiles, so it gets the cheaper `approx_percentile`."""
     return sqlglot.parse_one(sql, read="postgres").transform(_adapt_expression).sql("trino")

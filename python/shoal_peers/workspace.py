@@ -16,7 +16,7 @@ WAREHOUSE_URL = "s3://lake/warehouse"
 DUMMY_CREDENTIAL = "stand-in"
 REGION = "us-east-1"
 STORE_FAULTS = ("stall", "error", "truncation", "lost_reply")
-CORE_COUNT = os.cpu_count() or 1
+CORE_COUNT = len(os.sched_getaffinity(0))
 
 
 @dataclass(frozen=True)

@@ -4,12 +4,18 @@ They load the lake's current snapshots into their directory, unless that has the
 """
 
 import importlib
+import json
+import os
 import re
 from collections.abc import Mapping
+from functools import cache
 from pathlib import Path
+from typing import Any
 
 import duckdb
 import sqlglot
+
+from shoal_check.compare import ExpectedResult, fetch_expected_result
 
 MEMORY_LIMIT_BYTES = 8 << 30
 # A peer's copy of a table is sorted by the first of these columns that it has.
@@ -21,6 +27,7 @@ class DuckDbStorage:
     """`scans` has DuckDB's query for the rows of each table."""
 
     def __init__(self, scans: Mapping[str, str], directory: Path, thread_count: int) -> None:
+        self.pids = [os.getpid()]
         self._database = _connect_duckdb(directory, thread_count)
         for table, scan in scans.items():
             time_column = _find_time_column(self._database.sql(scan))
@@ -29,9 +36,13 @@ class DuckDbStorage:
             self._database.execute(f"CREATE TABLE IF NOT EXISTS {table} AS FROM ({scan}) {order}")
         self._database.execute("CHECKPOINT")
 
-    def count_rows(self, sql: str) -> int:
-        """Run `sql`, fetch its rows and return their number."""
-        return len(self._database.execute(sql).fetchall())
+    def run_query(self, sql: str, namespace: str) -> list[tuple[Any, ...]]:
+        return self.fetch_result(sql, namespace).rows
+
+    def fetch_result(self, sql: str, namespace: str) -> ExpectedResult:
+        with self._database.cursor() as cursor:
+            cursor.execute(f"SET schema = '{namespace}'; SET enable_progress_bar = false")
+            return fetch_expected_result(cursor, sql)
 
     def close(self) -> None:
         self._database.close()
@@ -41,16 +52,24 @@ class ClickHouse:
     """MergeTree tables of the `chdb` package, with one merged part for each day."""
 
     def __init__(self, scans: Mapping[str, str], directory: Path, thread_count: int) -> None:
-        self._session = importlib.import_module("chdb.session").Session(f"{directory}/clickhouse")
-        self._session.query(
-            f"SET max_threads = {thread_count}, max_memory_usage = {MEMORY_LIMIT_BYTES},"
-            " use_query_condition_cache = 0, join_use_nulls = 1, group_by_use_nulls = 1,"
-            " prefer_column_name_to_alias = 1, session_timezone = 'UTC'"
-        )
+        self.pids = [os.getpid()]
+        self._directory, self._thread_count = directory, thread_count
+        self._session = self._open_session()
+        self._idle_sessions: list[Any] = []
         with _connect_duckdb(directory, thread_count) as source:
             for table, scan in scans.items():
                 if self._session.query(f"EXISTS {table}", "CSV").bytes().strip() == b"0":
                     self._load_table(table, source.sql(scan), directory / "export.parquet")
+
+    def _open_session(self) -> Any:
+        """Sessions of one directory share one engine, and each runs one query at a time."""
+        session = importlib.import_module("chdb.session").Session(f"{self._directory}/clickhouse")
+        session.query(
+            f"SET max_threads = {self._thread_count}, max_memory_usage = {MEMORY_LIMIT_BYTES},"
+            " use_query_condition_cache = 0, join_use_nulls = 1, group_by_use_nulls = 1,"
+            " prefer_column_name_to_alias = 1, session_timezone = 'UTC'"
+        )
+        return session
 
     def _load_table(self, table: str, rows: duckdb.DuckDBPyRelation, path: Path) -> None:
         columns = ", ".join(_define_column(rows, name) for name in rows.columns)
@@ -67,21 +86,33 @@ class ClickHouse:
         path.unlink()
         self._session.query(f"OPTIMIZE TABLE {table} FINAL")
 
-    def count_rows(self, sql: str) -> int:
-        rows = self._session.query(_translate_to_clickhouse(sql), "JSONCompactEachRow")
-        return len(rows.bytes().splitlines())
+    def run_query(self, sql: str, namespace: str) -> list[list[Any]]:
+        try:
+            session = self._idle_sessions.pop()
+        except IndexError:
+            session = self._open_session()
+        try:
+            session.query(f"USE {namespace}")
+            rows = session.query(translate_to_clickhouse(sql), "JSONCompactEachRow").bytes()
+        finally:
+            self._idle_sessions.append(session)
+        return [json.loads(line) for line in rows.splitlines()]
 
     def close(self) -> None:
+        for session in self._idle_sessions:
+            session.close()
         self._session.close()
 
 
-PEERS: dict[str, type[DuckDbStorage | ClickHouse]] = {
+STORAGE_ENGINES: dict[str, type[DuckDbStorage | ClickHouse]] = {
     "duckdb-storage": DuckDbStorage,
     "clickhouse": ClickHouse,
 }
 
 
-def _translate_to_clickhouse(sql: str) -> str:
+@cache
+def translate_to_clickhouse(sql: str) -> str:
+    """Cached, so that a caller can keep the translation out of ClickHouse's CPU time."""
     percentile = r"percentile_cont\(([\d.]+)\) WITHIN GROUP \(ORDER BY ([\w.]+)\)"
     sql = re.sub(percentile, r"exact_quantile(\1, \2)", sql)
     sql = sqlglot.transpile(sql, read="postgres", write="clickhouse")[0]
@@ -91,7 +122,8 @@ def _translate_to_clickhouse(sql: str) -> str:
 def _connect_duckdb(directory: Path, thread_count: int) -> duckdb.DuckDBPyConnection:
     database = duckdb.connect(directory / "peer.duckdb")
     database.execute(f"SET memory_limit = '{MEMORY_LIMIT_BYTES}B'; SET threads = {thread_count}")
-    database.execute("SET integer_division = true; SET TimeZone = 'UTC'")
+    database.execute("SET GLOBAL integer_division = true; SET GLOBAL TimeZone = 'UTC'")
+    database.execute("SET GLOBAL default_null_order = 'nulls_last_on_asc_first_on_desc'")
     database.execute("SET enable_progress_bar = false")
     return database
 
