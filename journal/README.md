@@ -45,6 +45,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The ledger](ledger.md)
 - [The choice of libraries](libraries.md)
 - [Staying within the memory limit](memory.md)
+- [Benchmarks of earlier commits](earlier-benchmarks.md)
 - [The mixed benchmark](mixed-benchmark.md)
 - [Monitoring without a coordinator](monitoring.md)
 - [A `numeric` with a scale for each value](numeric.md)

@@ -149,3 +149,21 @@ tool compared text and not, as for columns, values.
 
 A rerun after an unrelated change refused two more queries: equal subqueries were recognised by the address of their table
 source, which had become a new object for each mention.
+
+## Results of earlier commits
+
+With `--count 20000 --divide`, seeds 7001 to 7005 at `e08731e` gave no wrong answer. Two of these 100,000 queries timed out, as does one of an older seed:
+
+| `--seed`, `--first` | Mode | Cause |
+|---|---|---|
+| 6042, 14341 | `disk-cache` | A correlated `> ALL` compares each row of a large cross product with every duplicate of its subquery's values. |
+| 7002, 11422 | `one-node` | A correlated subquery with a `FULL JOIN` and an inequality is evaluated for each row of a large table. |
+| 7005, 12861 | `forced-skew` | An `ANY` subquery holds a cross product of many duplicates, of which one row would decide it. |
+
+For PostgreSQL's regression scripts `join`, `subselect`, `aggregates`, `groupingsets`, `window`, `with` and `union` of PostgreSQL 18.6, on one node at `2b94551`:
+
+| Agree | Equivalent | Refused | Answered only by Shoal | Wrong | Internal error |
+|---|---|---|---|---|---|
+| 1,103 | 43 | 74 | 11 | 0 | 1 |
+
+The last was a timeout of a lateral left join under `LIMIT`, whose left input is now limited first.

@@ -7,7 +7,7 @@ or rank. One outlier in a filtered column also made a join broadcast its larger 
 
 All figures here are CPU time of six 4-thread nodes on one shared, overloaded machine, from single runs.
 The same build varied by up to 1.5 times, so only larger changes mean anything. The lake has 18 million
-shipments, and TPC-H is at scale factor 5. [docs/measurements/benchmarks.md](../docs/measurements/benchmarks.md) has the quiet runs.
+shipments, and TPC-H is at scale factor 5. [earlier-benchmarks.md](earlier-benchmarks.md) has the quiet runs.
 
 ## Rooflines
 

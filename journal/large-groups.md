@@ -71,6 +71,6 @@ The latest event, percentiles of floats, the shipper mean and `analyst_window` d
 
 ## What remains
 
-The worst panels against DuckDB on its own storage are now [small or selective ones](../docs/measurements/benchmarks.md#cpu-against-duckdb-and-clickhouse), which were not profiled.
+The worst panels against DuckDB on its own storage are now [small or selective ones](earlier-benchmarks.md#cpu-against-duckdb-and-clickhouse), which were not profiled.
 Ungrouped rows are decoded to Arrow and encoded again, an eighth of the top lanes. A spilled output is decoded too. Percentiles copy their values about six times.
 Groups by a dimension's key, its names and a column of the facts still shuffle the names. A join with a grouped `max` is not recognised as the latest row.

@@ -54,7 +54,7 @@ four threads; the dispatch lag stayed under 4 ms.
 
 ## What the comparison of `67c5173` with `5fd0dc3` shows
 
-[benchmarks.md](../docs/measurements/benchmarks.md#the-mixed-benchmark) has the commands. Three figures are three seeds.
+[earlier-benchmarks.md](earlier-benchmarks.md#the-mixed-benchmark) has the commands. Three figures are three seeds.
 
 | Measure | `67c5173` | `5fd0dc3` |
 |---|---|---|

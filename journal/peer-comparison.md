@@ -2,7 +2,7 @@
 
 A ratio against a peer is only as good as the peer's tuning. Each figure here is from an 8-core
 virtual machine and, unless stated, the default lake. The results are in
-[benchmarks.md](../docs/measurements/benchmarks.md#against-trino-and-duckdb).
+[earlier-benchmarks.md](earlier-benchmarks.md#against-trino-and-duckdb).
 
 ## One harness
 

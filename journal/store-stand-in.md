@@ -30,3 +30,15 @@ reason.
 **Fidelity.** `s3` quantiles over HTTP were within 7% of the profile up to p99.9 (docs/contributing/store.md).
 `express` was measured twice, both times at a load average over 20 on 32 cores, and its tail matched
 in neither: GET p99 was 15.4 ms and 7.5 ms against 5.6 ms. It has not been measured on idle cores.
+
+## The latencies of the `s3` profile
+
+The example `measure` sends 50,000 PUTs and 50,000 GETs of 1 KiB over 250 loopback connections. The figures, recorded at commit `4b28a07`, are from one run on a
+32-core AMD EPYC virtual machine that other work kept busy (load average 24), so they include scheduling delay.
+
+| Milliseconds | p50 | p95 | p99 | p99.9 | Maximum |
+|---|---|---|---|---|---|
+| GET, profile | 27.0 | 74.9 | 114.2 | 183.4 | |
+| GET, measured | 27.7 | 76.1 | 119.1 | 195.0 | 6,642 |
+| PUT, profile | 65.0 | 106.5 | 130.6 | 164.3 | |
+| PUT, measured | 66.1 | 108.0 | 133.6 | 168.8 | 9,732 |

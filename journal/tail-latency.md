@@ -190,4 +190,4 @@ A rolling restart of all nodes (`--restart-every 2s --restart-from 5s --duration
 no accepted query. Admitted p99 was 1,892 ms, and 23 of 1,864 dashboard queries were refused: at that
 pace the caches do not become warm. Wait for a node's `shoal_node_warm` gauge before the next restart.
 
-[Benchmarks](../docs/measurements/benchmarks.md#a-small-cluster-started-cold) has the cold start of a small cluster.
+[Benchmarks](earlier-benchmarks.md#a-small-cluster-started-cold) has the cold start of a small cluster.
