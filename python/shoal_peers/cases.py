@@ -32,14 +32,10 @@ class Case:
     expected: ExpectedResult
     is_approximated: bool = False
     """Whether the engine estimates the floating-point columns, which are then not compared."""
-    is_row_count_only: bool = False
-    """Whether no value is compared, because the engine's arithmetic differs from PostgreSQL's."""
 
     def check_answer(
         self, rows: Sequence[Sequence[Any]], relative_tolerance: float = RELATIVE_TOLERANCE
     ) -> None:
-        if self.is_row_count_only and len(rows) == len(self.expected.rows):
-            return
         difference = find_difference(
             self.expected,
             len(rows[0] if rows else self.expected.types),

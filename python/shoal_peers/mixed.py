@@ -152,7 +152,6 @@ def _adapt_case(case: Case, engine_name: str) -> Case:
         return replace(case, is_approximated=is_approximated(case.query.sql))
     if engine_name == "clickhouse":
         translate_to_clickhouse(case.query.sql)
-        return replace(case, is_row_count_only=True)
     return case
 
 

@@ -115,6 +115,10 @@ def translate_to_clickhouse(sql: str) -> str:
     """Cached, so that a caller can keep the translation out of ClickHouse's CPU time."""
     percentile = r"percentile_cont\(([\d.]+)\) WITHIN GROUP \(ORDER BY ([\w.]+)\)"
     sql = re.sub(percentile, r"exact_quantile(\1, \2)", sql)
+    # ClickHouse's difference of two timestamps is a number of seconds.
+    sql = re.sub(r"(?i)extract\(epoch from ([\w.]+ - [\w.]+)\)", r"(\1)", sql)
+    # Otherwise its `lead` and `lag` return 0 instead of NULL outside the partition.
+    sql = re.sub(r"(?i)\b(lead|lag)\(([\w.]+)\)", r"\1(toNullable(\2))", sql)
     sql = sqlglot.transpile(sql, read="postgres", write="clickhouse")[0]
     return re.sub(r"(?i)exact_quantile\(([\d.]+), ", r"quantileExactInclusive(\1)(", sql)
 

@@ -8,6 +8,8 @@ from sqlglot import exp
 
 TIMESTAMP_PATTERN = re.compile(r"\d{4}-\d\d-\d\d \d\d:\d\d:\d\d")
 DATE_COLUMN_SUFFIX = "_date"
+NULLABLE_KEY = "carrier_id"
+"""The lake's only join key that has NULLs."""
 
 
 @cache
@@ -25,15 +27,21 @@ def _adapt_expression(node: exp.Expr) -> exp.Expr:
     match node:
         case exp.Literal(parent=exp.Predicate()) if TIMESTAMP_PATTERN.fullmatch(node.name):
             return exp.cast(node, "timestamp")
+        case exp.Column(table=str(table)) if table and node.name in _list_using_columns(node):
+            return exp.column(node.this)
+        case exp.NullSafeEQ() if node.left.name == NULLABLE_KEY:
+            # Trino 434 would compare all pairs of rows. No ID is negative.
+            return exp.func("coalesce", node.left, "-1").eq(exp.func("coalesce", node.right, "-1"))
         case exp.NullSafeEQ():
-            # Trino 434 would compare all pairs of rows. The lake's join keys have no NULL.
             return node.left.eq(node.right)
         case exp.Avg():
             # Trino rounds the mean of decimals to their scale.
             return exp.Avg(this=exp.cast(node.this.transform(_adapt_expression), "double"))
+        case exp.Extract(expression=exp.Sub() as difference) if node.name.upper() == "EPOCH":
+            end, start = (_convert_to_epoch(it) for it in difference.iter_expressions())
+            return exp.paren(end - start)
         case exp.Extract() if node.name.upper() == "EPOCH":
-            # SQLGlot adds a cast that rounds to milliseconds.
-            return exp.Anonymous(this="to_unixtime", expressions=[node.expression])
+            return _convert_to_epoch(node.expression)
         case exp.Extract() if node.name.upper() == "DOW":
             # Trino's Sunday is 7.
             return exp.paren(node.copy() % 7)
@@ -42,3 +50,14 @@ def _adapt_expression(node: exp.Expr) -> exp.Expr:
         ):
             return exp.DateDiff(this=node.left, expression=node.right, unit=exp.var("DAY"))
     return node
+
+
+def _convert_to_epoch(timestamp: exp.Expr) -> exp.Anonymous:
+    """SQLGlot would add a cast that rounds to milliseconds."""
+    return exp.Anonymous(this="to_unixtime", expressions=[timestamp])
+
+
+def _list_using_columns(column: exp.Column) -> list[str]:
+    """Return the `USING` columns of the query of `column`, which Trino refuses with a qualifier."""
+    joins = column.parent_select.args.get("joins") if column.parent_select else None
+    return [name.name for join in joins or [] for name in join.args.get("using") or []]

@@ -13,18 +13,19 @@ import pytest
 
 from shoal_check.compare import ExpectedResult
 from shoal_peers.cases import Case, Query
-from shoal_peers.comparison import CAPACITY, CPU, HALF_CAPACITY_P99, TOUCHED, TPCH_MEAN
+from shoal_peers.comparison import CAPACITY, CPU, HALF_CAPACITY_P99, THROUGHPUT, TOUCHED, TPCH_MEAN
 from shoal_peers.engine import WrongAnswerError
+from shoal_peers.mixed import MEAN_RATIO
 from shoal_peers.open_loop import search_downwards
 from shoal_peers.results import Results
 
 LAKE_ARGUMENTS = ["--shipments=2000", "--days=8", "--files-per-day=1"]
 
 
-def run_comparison(output: Path, options: str) -> Results:
+def run_comparison(output: Path, options: str, *lake_arguments: str) -> Results:
     command = [sys.executable, "-m", "shoal_peers", f"--output={output}", *options.split()]
     command += ["--runs=1", "--query-count=8", "--memory-gib=4", "--profile=instant"]
-    subprocess.run([*command, "--", *LAKE_ARGUMENTS], check=True)
+    subprocess.run([*command, "--", *LAKE_ARGUMENTS, *lake_arguments], check=True)
     return Results(output / "results.jsonl")
 
 
@@ -39,6 +40,26 @@ def test_commands_add_to_one_table(tmp_path):
     assert run_comparison(tmp_path, options).get_median(HALF_CAPACITY_P99, "shoal-cold") > 0
     header = (tmp_path / "results.md").read_text().splitlines()[0]
     assert header == f"| Median (range) | {' | '.join(engines)} | shoal-cold |"
+
+
+def test_mixed_panels_are_compared_by_throughput_and_by_template(tmp_path):
+    panels = tmp_path / "one.toml"
+    panels.write_text(
+        """parameters.charge = { decimal = { min = 100, max = 9000 } }
+        [[template]]
+        name = "count"
+        ranges = ["1d", "3d"]
+        sql = "SELECT count(*) FROM freight.shipments WHERE freight_charge < {charge}"
+        """
+    )
+    results = run_comparison(tmp_path, f"--engines=duckdb-storage --panels={panels}", "--mixed")
+    for engine in ("duckdb-storage", "shoal"):
+        assert results.get_median(f"one: {THROUGHPUT}", engine) > 0
+    seconds = json.loads((tmp_path / "templates.jsonl").read_text())
+    expected_ratio = seconds["shoal"]["count"] / seconds["duckdb-storage"]["count"]
+    assert results.get_median(f"one: {MEAN_RATIO}", "duckdb-storage") == pytest.approx(
+        expected_ratio
+    )
 
 
 def test_shoal_answers_tpch_on_the_generated_tables(tmp_path, pytestconfig):
