@@ -441,6 +441,7 @@ with a PostgreSQL catalog. The faults were 26 kills (3 of all nodes, 6 with an e
     without faults loses 19 of 900 sessions. The session's token first arrives in the reply to `DoPut`, and ADBC 1.13 drops the metadata of 2% to 3% of such
     replies, also against a pyarrow server. Cookies, trailers and a delay do not help. `CREATE TEMP TABLE` as a query, whose token also arrives
     in a unary reply, lost none of 300. My first guess, that the handshake's reply overwrites the token, was wrong: clients without a handshake lose it too.
+    It is [fixed](temporary-tables.md#when-the-client-gets-the-token).
 
 It did not cover grants, clock skew, retention, Trino's protocol, catalogs of other kinds, zones of eight nodes, or `fad1e0a4`.
 

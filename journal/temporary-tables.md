@@ -26,8 +26,22 @@ statement. Two tables cannot commit atomically, so the second is refused.
 | A token that names an immutable state, in `authorization` too | Built first. It lost rows in a test: ADBC adopts a reply's headers late, or never after an update |
 | A token that names the session, whose states are numbered conditional creates | Chosen. A stale token finds the latest state |
 
-ADBC leaves a handshake open if that has a message, and restores the handshake's token when it closes it. So it gets none. It also ignores the headers of an update, so preparing a statement on a
-temporary object starts the session.
+### When the client gets the token
+
+At first the call that created a session's first object returned the token. The [history check](fault-check.md) found that this lost 2% of ADBC's first uploads,
+and all first objects of unprepared updates. Arrow's Go client hands a streaming reply's headers to ADBC from whichever comes first: the reader at the
+end of the stream, a goroutine that waits for the stream's context, or a finalizer. In the last two cases the next call may already have started. A unary reply has no such race.
+
+| Option | Verdict |
+|---|---|
+| Cookies, trailers or a delay in the upload's reply | Still lost |
+| Only issue the token earlier | A client that ignores it, such as PyArrow's, would still get a confirmation |
+| Issue it in every reply to a call without one | A late reply could replace a token that already has objects |
+| Store an empty state at each connect | A ledger write for each connection, and a read-only connection would expire |
+| Issue an unstored token in `Handshake` and `GetSqlInfo`, and refuse a change by a call without a token | Chosen. 0 of 3,000 sessions lost their upload, against 19 of 900 |
+
+Every ADBC connection now has a token, so a call reads the state only if its statement could name a temporary object. An old session's states are listed,
+since those between the client's token and the last may have expired. A client that has only its first token cannot tell an expired session from an empty one.
 
 ## Odd files
 

@@ -52,9 +52,15 @@ pub trait WriteService: Send + Sync {
     /// Deletes the files of a result of [`Self::save_upload`].
     async fn delete_upload(&self, upload: &TemporaryObject);
 
+    /// Returns the token of a new session. Nothing is stored until [`Self::save_session`].
+    fn create_session_token(&self) -> String;
+
+    /// Returns whether the session of `token` is too recent for [`Self::renew_temporary_objects`].
+    fn is_recent_session(&self, token: &str) -> bool;
+
     /// Stores the objects of `session` in place of those of `token`, which must be the latest. Returns the
     /// token by which any node loads them.
-    async fn save_session(&self, session: &Session, token: Option<&str>) -> Result<String>;
+    async fn save_session(&self, session: &Session, token: &str) -> Result<String>;
 
     /// Returns the latest token of the session of `token`, which must be that of `user`, and its objects.
     async fn load_session(&self, user: &str, token: &str) -> Result<(String, TemporaryObjects)>;

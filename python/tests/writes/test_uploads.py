@@ -228,7 +228,7 @@ def test_flight_session_is_private_and_valid_at_any_node(cluster):
         with pytest.raises(adbc_driver_manager.Error, match="42P01"):
             run_statement(other_cursor, "TABLE v")
 
-    states = (cluster.directory / "ledger" / "files").glob("*/*.session-0")
+    states = (cluster.directory / "ledger" / "files").glob("*/*.session-1")
     # A client that has missed later tokens still gets the latest objects.
     cookie = f"shoal-session={max(states, key=lambda it: it.stat().st_mtime_ns).stem}-0"
     header = {"adbc.flight.sql.rpc.call_header.cookie": cookie}

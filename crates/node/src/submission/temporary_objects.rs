@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytesize::ByteSize;
 use futures::stream::BoxStream;
 use shoal_core::{Error, ErrorKind, QueryId, Result};
-use shoal_ledger::{SessionVersion, StoreTime};
+use shoal_ledger::{MAX_CLOCK_SKEW, Period, SessionVersion, StoreTime};
 use shoal_server::{QueryRequest, WriteService};
 use shoal_sql::{OnCommit, Session, TemporaryObject, TemporaryObjects, WriteAction};
 use shoal_writer::{SavedRows, apply_temporary_write, define_columns};
@@ -116,11 +116,24 @@ impl WriteService for NodeService {
         }
     }
 
-    async fn save_session(&self, session: &Session, token: Option<&str>) -> Result<String> {
-        let version = match token {
-            Some(token) => parse_token(token)?.create_next(),
-            None => SessionVersion { session_id: self.create_query_id(), number: 0 },
-        };
+    fn create_session_token(&self) -> String {
+        format_token(SessionVersion { session_id: self.create_query_id(), state_count: 0 })
+    }
+
+    fn is_recent_session(&self, token: &str) -> bool {
+        parse_token(token).is_ok_and(|it| self.ledger.is_recent_session(it.session_id))
+    }
+
+    async fn save_session(&self, session: &Session, token: &str) -> Result<String> {
+        let version = parse_token(token)?.create_next();
+        // A first token is not stored, so a client could choose an ID that expires years later.
+        let latest_expiry =
+            self.ledger.get_store_time() + self.result_retention * 2 + MAX_CLOCK_SKEW;
+        let is_valid = |it: Period| it.get_start() + it.get_retention() <= latest_expiry;
+        if version.state_count == 1 && !Period::from_id(version.session_id).is_some_and(is_valid) {
+            let message = format!("session {token} outlasts --result-retention: connect again");
+            return Err(Error::new(ErrorKind::InvalidParameter, message));
+        }
         let state = encode_value(session.get_temporary_objects()?);
         if !self.ledger.create_session_state(version, session.get_user(), &state).await? {
             let message = "another call has changed the session's temporary objects meanwhile";
@@ -137,17 +150,21 @@ impl WriteService for NodeService {
             );
             Error::new(ErrorKind::UnknownQuery, message)
         })?;
-        Ok((format_token(version), decode_value(&state)?))
+        let objects = state.map(|it| decode_value(&it)).transpose()?;
+        Ok((format_token(version), objects.unwrap_or_default()))
     }
 }
 
-fn format_token(SessionVersion { session_id, number }: SessionVersion) -> String {
-    format!("{session_id}-{number}")
+fn format_token(SessionVersion { session_id, state_count }: SessionVersion) -> String {
+    format!("{session_id}-{state_count}")
 }
 
 fn parse_token(token: &str) -> Result<SessionVersion> {
-    let parse = |(session_id, number): (&str, &str)| {
-        Some(SessionVersion { session_id: session_id.parse().ok()?, number: number.parse().ok()? })
+    let parse = |(session_id, count): (&str, &str)| {
+        Some(SessionVersion {
+            session_id: session_id.parse().ok()?,
+            state_count: count.parse().ok()?,
+        })
     };
     token.rsplit_once('-').and_then(parse).ok_or_else(|| {
         Error::new(ErrorKind::InvalidParameter, format!("invalid session token {token:?}"))

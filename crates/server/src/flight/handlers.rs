@@ -46,8 +46,8 @@ impl FlightHandlers {
     ) -> Result<FlightInfo> {
         let status = match self.parse_command(session, &command).await? {
             Some((RowSource::Query(query, _permit), parameters)) => {
-                let parameters = self.type_jsonb_parameters(session, &query, parameters).await?;
-                let session = session.clone();
+                let session = self.attach_objects((session, state), &query).await?;
+                let parameters = self.type_jsonb_parameters(&session, &query, parameters).await?;
                 let mut request = QueryRequest::new(session, query, parameters);
                 if request.check_temporary_write()?.is_some() {
                     let row_count = self.run_write(request.clone(), state).await?;
@@ -66,6 +66,10 @@ impl FlightHandlers {
             }
             // A listing's ticket is its command.
             None => {
+                // ADBC sends it as it connects. It reliably adopts the headers of only a unary reply.
+                if matches!(command, Command::CommandGetSqlInfo(_)) {
+                    state.issue_token(&*self.service);
+                }
                 let schema = encode_schema(&*describe_listing(command.clone())?)?;
                 return Ok(FlightInfo { schema, ..create_flight_info(command) });
             }
@@ -82,8 +86,9 @@ impl FlightHandlers {
     ) -> Result<u64> {
         match self.parse_command(session, &command).await? {
             Some((RowSource::Query(query, _permit), parameters)) if query.get_write().is_some() => {
-                let parameters = self.type_jsonb_parameters(session, &query, parameters).await?;
-                self.run_write(QueryRequest::new(session.clone(), query, parameters), state).await
+                let session = self.attach_objects((session, state), &query).await?;
+                let parameters = self.type_jsonb_parameters(&session, &query, parameters).await?;
+                self.run_write(QueryRequest::new(session, query, parameters), state).await
             }
             _ => Err(report_unsupported("an update whose statement does not write")),
         }
@@ -92,13 +97,14 @@ impl FlightHandlers {
     /// Returns the encoded schema of the rows of `command`, without submitting a query.
     pub(super) async fn describe_command(
         &self,
-        session: &Session,
+        (session, state): (&Session, &SessionState),
         command: Command,
     ) -> Result<Bytes> {
         let schema = match self.parse_command(session, &command).await? {
             Some((RowSource::Query(query, _permit), parameters)) => {
                 let types: Vec<_> = parameters.iter().map(get_declared_type).collect();
-                self.service.describe(session, &query, &types).await?.schema
+                let session = self.attach_objects((session, state), &query).await?;
+                self.service.describe(&session, &query, &types).await?.schema
             }
             Some((RowSource::Reattach(reattach), parameters)) => {
                 let query_id = reattach.get_query_id(&parameters)?;
@@ -111,14 +117,18 @@ impl FlightHandlers {
 
     pub(super) async fn read_ticket(
         &self,
-        session: &Session,
+        (session, state): (&Session, &SessionState),
         ticket: Command,
     ) -> Result<QueryResult> {
         match ticket {
             Command::TicketStatementQuery(ticket) => {
                 self.service.wait_for_result(session.get_user(), parse_ticket(&ticket)?).await
             }
-            listing => Ok(read_listing(&*self.service, session, listing).await?.into()),
+            listing => {
+                let are_needed = !matches!(listing, Command::CommandGetSqlInfo(_));
+                let session = state.attach_objects(&*self.service, session, are_needed).await?;
+                Ok(read_listing(&*self.service, &session, listing).await?.into())
+            }
         }
     }
 
@@ -133,11 +143,10 @@ impl FlightHandlers {
             .await?
         {
             RowSource::Query(query, _permit) => {
-                // ADBC ignores the headers of an update's reply, so it needs its token before.
-                if query.get_write().is_some_and(|it| session.find_temporary_target(it).is_some())
-                    && state.get_token().is_none()
-                {
-                    state.save_objects(&*self.service, session, Default::default()).await?;
+                let session = &self.attach_objects((session, state), &query).await?;
+                // JDBC prepares every statement, and calls `Handshake` only if it has a password.
+                if query.get_write().is_some_and(|it| session.find_temporary_target(it).is_some()) {
+                    state.issue_token(&*self.service);
                 }
                 let parameter_count = query.get_parameter_count();
                 match self.service.describe(session, &query, &[]).await {
@@ -182,6 +191,15 @@ impl FlightHandlers {
             QueryState::Running => CancelStatus::Cancelling,
             QueryState::Succeeded | QueryState::Failed(_) => CancelStatus::NotCancellable,
         })
+    }
+
+    /// Returns `session` with the temporary objects that `query` may use.
+    async fn attach_objects(
+        &self,
+        (session, state): (&Session, &SessionState),
+        query: &Query,
+    ) -> Result<Session> {
+        state.attach_objects(&*self.service, session, query.may_use_temporary_objects()).await
     }
 
     /// Converts each string in `parameters` that `query` infers as `jsonb`, which Arrow has no type for.

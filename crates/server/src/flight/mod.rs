@@ -66,8 +66,7 @@ pub async fn serve_flight(
             server.clone().max_decoding_message_size(MAX_UPLOAD_MESSAGE_BYTES),
         )
         .fallback_service(server.max_decoding_message_size(MAX_MESSAGE_BYTES))
-        .layer(from_fn_with_state(service.clone(), charge_body))
-        .layer(from_fn_with_state(service, sessions::attach_objects));
+        .layer(from_fn_with_state(service, charge_body));
     accept_connections(listener, &options, |stream, admission, close| {
         let (server, options) = (server.clone(), options.clone());
         async move {

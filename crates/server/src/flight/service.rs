@@ -57,10 +57,8 @@ impl FlightService for FlightHandlers {
         &self,
         request: Request<Streaming<HandshakeRequest>>,
     ) -> Reply<Self::HandshakeStream> {
-        // ADBC leaves a handshake open after a message. When it closes that, its token replaces a later one.
-        let user_agent = request.metadata().get("user-agent");
-        let is_adbc = user_agent.is_some_and(|it| it.as_bytes().starts_with(b"ADBC"));
-        let mut response = send_messages((!is_adbc).then(HandshakeResponse::default));
+        get_state(&request).issue_token(&*self.service);
+        let mut response = send_messages([HandshakeResponse::default()]);
         if let Some(token) = create_bearer_token(request.metadata()) {
             response.metadata_mut().insert(AUTHORIZATION, token);
         }
@@ -75,13 +73,14 @@ impl FlightService for FlightHandlers {
 
     async fn get_schema(&self, request: Request<FlightDescriptor>) -> Reply<SchemaResult> {
         let command = decode_command(&request.get_ref().cmd)?;
-        let schema = self.describe_command(get_session(&request), command).await;
+        let schema =
+            self.describe_command((get_session(&request), &get_state(&request)), command).await;
         Ok(Response::new(SchemaResult { schema: schema.map_err(convert_error)? }))
     }
 
     async fn do_get(&self, request: Request<Ticket>) -> Reply<Self::DoGetStream> {
         let command = decode_command(&request.get_ref().ticket)?;
-        let result = self.read_ticket(get_session(&request), command).await;
+        let result = self.read_ticket((get_session(&request), &get_state(&request)), command).await;
         Ok(Response::new(stream_result(result.map_err(convert_error)?)))
     }
 

@@ -1,9 +1,12 @@
-//! The temporary objects of a Flight client, which are in the ledger. The call that creates the first returns
-//! a token, and the client repeats that: JDBC as a cookie, and ADBC as a suffix of its `authorization` header.
+//! The temporary objects of a Flight client, which are in the ledger under the ID in its session token.
+//! The client repeats the token: JDBC as a cookie, and ADBC as a suffix of its `authorization` header.
+//!
+//! A client may ignore the headers of any reply, or adopt them late. So only a call that already
+//! carries a token may change an object, and every token of a session leads to its latest state.
 
 use std::sync::Arc;
 
-use axum::extract::{Request, State};
+use axum::extract::Request;
 use axum::http::header::{AUTHORIZATION, COOKIE, SET_COOKIE};
 use axum::http::{HeaderMap, HeaderValue};
 use axum::middleware::Next;
@@ -12,18 +15,37 @@ use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_sql::{Session, TemporaryObjects};
 
-use super::error::convert_error;
 use crate::QueryService;
 
 const TOKEN_PREFIX: &str = "shoal-session=";
 /// Every call of a session loads its objects.
 const MAX_STATE_BYTES: usize = 8 << 20;
 
-/// The latest token of a call's session, if that has ever had an object. Clones share it.
+/// The tokens of one call.
 #[derive(Clone, Default)]
-pub(super) struct SessionState(Arc<Mutex<Option<String>>>);
+pub(super) struct SessionState {
+    /// Whether the request had a token, which proves that the client repeats it.
+    has_sent_token: bool,
+    /// Clones share it.
+    latest_token: Arc<Mutex<Option<String>>>,
+}
 
 impl SessionState {
+    /// Makes the reply carry a token, unless the client has one.
+    pub(super) fn issue_token(&self, service: &dyn QueryService) {
+        if let Ok(writes) = service.get_write_service() {
+            self.latest_token.lock().get_or_insert_with(|| writes.create_session_token());
+        }
+    }
+
+    /// Returns the latest token. Fails if the client's next call might not find a changed object.
+    pub(super) fn require_token(&self) -> Result<String> {
+        self.get_token().filter(|_| self.has_sent_token).ok_or_else(|| {
+            let message = "a temporary object needs a session token: call Handshake or GetSqlInfo, and repeat the cookie shoal-session or the authorization header of its reply in every call";
+            Error::new(ErrorKind::InvalidParameter, message)
+        })
+    }
+
     /// Makes `objects` those of the client's next calls.
     pub(super) async fn save_objects(
         &self,
@@ -37,22 +59,41 @@ impl SessionState {
             );
             return Err(Error::new(ErrorKind::LimitExceeded, message));
         }
-        let (mut session, token) = (session.clone(), self.get_token());
+        let (mut session, token) = (session.clone(), self.require_token()?);
         session.set_temporary_objects(objects);
-        let token = service.get_write_service()?.save_session(&session, token.as_deref()).await?;
-        *self.0.lock() = Some(token);
+        let token = service.get_write_service()?.save_session(&session, &token).await?;
+        *self.latest_token.lock() = Some(token);
         Ok(())
+    }
+
+    /// Returns `session` with its objects. Unless those `are_needed`, it reads the ledger only if
+    /// their files may be due for renewal.
+    pub(super) async fn attach_objects(
+        &self,
+        service: &dyn QueryService,
+        session: &Session,
+        are_needed: bool,
+    ) -> Result<Session> {
+        let objects = match (self.get_token(), service.get_write_service()) {
+            (Some(token), Ok(writes)) if are_needed || !writes.is_recent_session(&token) => {
+                self.load_objects(service, session, &token).await?
+            }
+            _ => TemporaryObjects::default(),
+        };
+        let mut session = session.clone();
+        session.set_temporary_objects(objects);
+        Ok(session)
     }
 
     async fn load_objects(
         &self,
         service: &dyn QueryService,
         session: &Session,
+        token: &str,
     ) -> Result<TemporaryObjects> {
-        let Some(token) = self.get_token() else { return Ok(TemporaryObjects::default()) };
         let writes = service.get_write_service()?;
-        let (token, objects) = writes.load_session(session.get_user(), &token).await?;
-        *self.0.lock() = Some(token);
+        let (token, objects) = writes.load_session(session.get_user(), token).await?;
+        *self.latest_token.lock() = Some(token);
         // The files are still readable after a failure, and the next call tries again.
         Ok(match writes.renew_temporary_objects(&objects).await {
             Ok(Some(it)) if self.save_objects(service, session, it.clone()).await.is_ok() => it,
@@ -60,8 +101,8 @@ impl SessionState {
         })
     }
 
-    pub(super) fn get_token(&self) -> Option<String> {
-        self.0.lock().clone()
+    fn get_token(&self) -> Option<String> {
+        self.latest_token.lock().clone()
     }
 }
 
@@ -78,18 +119,27 @@ pub(super) async fn exchange_token(mut request: Request, next: Next) -> Response
     let cookie =
         cookies.flat_map(|it| it.split(';')).find_map(|it| it.trim().strip_prefix(TOKEN_PREFIX));
     let sent_token = cookie.map(str::to_owned).or(suffix);
-    let state = SessionState(Arc::new(Mutex::new(sent_token.clone())));
+    let state = SessionState {
+        has_sent_token: sent_token.is_some(),
+        latest_token: Arc::new(Mutex::new(sent_token.clone())),
+    };
     request.extensions_mut().insert(state.clone());
 
     let mut response = next.run(request).await;
-    if let Some(token) = state.get_token().filter(|it| Some(it) != sent_token.as_ref()) {
-        let cookie = format!("{TOKEN_PREFIX}{token}");
+    // The reply to a handshake has new credentials, which replace the suffix too.
+    let new_credentials = response.headers().get(AUTHORIZATION).cloned();
+    let is_needed = |it: &String| new_credentials.is_some() || Some(it) != sent_token.as_ref();
+    if let Some(token) = state.get_token().filter(is_needed) {
+        let (cookie, credentials) =
+            (format!("{TOKEN_PREFIX}{token}"), new_credentials.or(credentials));
         let credentials = credentials.as_ref().map_or(&[][..], HeaderValue::as_bytes);
         let authorization = [credentials, b";", cookie.as_bytes()].concat();
         let headers = [(SET_COOKIE, cookie.as_bytes()), (AUTHORIZATION, &authorization)];
         let headers =
             headers.map(|(name, value)| Some((name, HeaderValue::from_bytes(value).ok()?)));
-        response.headers_mut().extend(headers.into_iter().flatten());
+        for (name, value) in headers.into_iter().flatten() {
+            response.headers_mut().insert(name, value);
+        }
     }
     response
 }
@@ -104,20 +154,4 @@ fn split_authorization(headers: &HeaderMap) -> (Option<HeaderValue>, Option<Stri
         token = token.or(parts.map(|it| it.1.to_owned()));
     }
     (first_credentials.filter(|it| !it.is_empty()), token)
-}
-
-/// A layer that follows authentication, and gives the session its objects.
-pub(super) async fn attach_objects(
-    State(service): State<Arc<dyn QueryService>>,
-    mut request: Request,
-    next: Next,
-) -> Response {
-    let state: SessionState = request.extensions().get().cloned().unwrap_or_default();
-    let session: &mut Session =
-        request.extensions_mut().get_mut().expect("every call has a session");
-    match state.load_objects(&*service, session).await {
-        Ok(objects) => session.set_temporary_objects(objects),
-        Err(error) => return convert_error(error).into_http(),
-    }
-    next.run(request).await
 }

@@ -40,6 +40,7 @@ impl FlightHandlers {
         let (session, effect) = (request.session.clone(), request.check_temporary_write()?);
         let query_id = match effect {
             Some(WriteEffect::Nothing) => return Ok(0),
+            Some(_) if let Err(error) = state.require_token() => return Err(error),
             Some(WriteEffect::Definition) => None,
             _ => Some(self.service.submit(request.clone()).await?.query_id),
         };
@@ -62,6 +63,10 @@ impl FlightHandlers {
         if let Some(name) = command.options.keys().next() {
             return Err(report_unsupported(&format!("the ingest option {name:?}")));
         }
+        if command.temporary {
+            state.require_token()?;
+        }
+        let session = &state.attach_objects(&*self.service, session, true).await?;
         let (schema, batches) = decode_rows(messages).await?;
         let request = self.choose_statement(session, &command, &schema).await?;
         let upload = self.service.get_write_service()?.save_upload(schema, batches).await?;

@@ -297,6 +297,14 @@ impl Query {
         !self.parsed.tables.is_empty()
     }
 
+    /// Returns whether the statement's outcome may depend on its session's temporary objects.
+    pub fn may_use_temporary_objects(&self) -> bool {
+        let mut namespaces = self.parsed.tables.iter().map(|it| it.namespace.as_deref());
+        self.write.is_some()
+            || self.is_catalog_query()
+            || namespaces.any(|it| matches!(it, None | Some(crate::TEMPORARY_NAMESPACE)))
+    }
+
     /// Returns whether the query names a version of a table.
     pub fn has_time_travel(&self) -> bool {
         self.parsed.tables.iter().any(|table| table.version.is_some())
