@@ -43,6 +43,9 @@ const MAX_EXTREME_ROW_COUNT: u64 = 4 << 20;
 const MAX_KEY_COUNT: usize = 1024;
 /// A condition other than an equality is tested with each row, if there are at most this many.
 const MAX_SUBSTITUTED_ROW_COUNT: usize = 16;
+/// A larger condition prunes nothing. Over a chain of select lists that each read a column twice, a
+/// condition doubles at every step. Literals do not count, because a key list has many.
+const MAX_CONDITION_NODE_COUNT: usize = 1024;
 
 /// The index of the input at each operator on the way from the root.
 type Path = Vec<usize>;
@@ -303,7 +306,7 @@ fn trace_expression(
         expression.column_refs().iter().all(|it| input.schema().has_column(it))
     };
     match plan {
-        _ if expression.is_volatile() || !has_columns(plan) => {}
+        _ if is_large(&expression) || expression.is_volatile() || !has_columns(plan) => {}
         LogicalPlan::Projection(it) => {
             descend(0, replace_columns(&|index| Ok(it.expr[index].clone().unalias())))
         }
@@ -338,6 +341,15 @@ fn trace_expression(
         }
         _ => {}
     }
+}
+
+fn is_large(condition: &Expr) -> bool {
+    let mut node_count = 0;
+    let exceeds_limit = condition.exists(|node| {
+        node_count += usize::from(!matches!(node, Expr::Literal(..)));
+        Ok(node_count > MAX_CONDITION_NODE_COUNT)
+    });
+    exceeds_limit.unwrap_or(true)
 }
 
 /// Replaces each column of `schema` in `expression` by the result of `get_value` for its index.

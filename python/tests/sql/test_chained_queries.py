@@ -1,6 +1,5 @@
 """Chains of WITH queries in which each step reads a column twice."""
 
-import psycopg
 import pytest
 
 from support.local_nodes import LocalNodes, run_query
@@ -34,15 +33,18 @@ def create_chain(step: str, source: str = "SELECT * FROM db.t") -> str:
         ("SELECT id FROM s WHERE n > 0 AND id < 3", [(2,), (2,)]),
         ("SELECT n FROM s ORDER BY n DESC LIMIT 1", [(100 * LAST,)]),
         ("SELECT n FROM s GROUP BY n HAVING n > 0 ORDER BY 1", [(LAST,), (100 * LAST,)]),
-        pytest.param(
-            "SELECT count(*) FROM s JOIN db.t ON s.n = t.n WHERE t.n < 5",
-            [(4,)],
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=psycopg.errors.OutOfMemory,
-                reason="a join on the column of a chain runs out of memory",
-            ),
-        ),
+        ("SELECT count(*) FROM s JOIN db.t ON s.n = t.n WHERE t.n < 5", [(4,)]),
+        ("SELECT count(*) FROM s JOIN db.t ON s.n > t.n WHERE t.n < 5", [(16,)]),
+        ("SELECT count(*) FROM s JOIN db.t ON s.n = t.n", [(4,)]),
+        ("SELECT count(*) FROM s RIGHT JOIN db.t ON s.n = t.n WHERE t.n < 5", [(6,)]),
+        ("SELECT count(*) FROM s FULL JOIN db.t ON s.n = t.n", [(12,)]),
+        ("SELECT count(*) FROM s JOIN (SELECT 0 AS n) p ON s.n = p.n", [(2,)]),
+        ("SELECT count(*) FROM s WHERE n > (SELECT max(n) FROM db.t)", [(4,)]),
+        ("SELECT count(*) FROM s WHERE n IN (SELECT n FROM db.t WHERE n < 5)", [(2,)]),
+        ("SELECT count(*) FROM s WHERE n NOT IN (SELECT n FROM db.t)", [(4,)]),
+        ("SELECT count(*) FROM db.t WHERE n NOT IN (SELECT n FROM s)", [(4,)]),
+        ("SELECT count(*) FROM db.t WHERE EXISTS (SELECT 1 FROM s WHERE s.n = t.n)", [(2,)]),
+        ("SELECT count(DISTINCT n) FROM s", [(3,)]),
         ("SELECT max(s.n) FROM s JOIN db.t USING (id) WHERE t.n = 1", [(LAST,)]),
     ],
 )
