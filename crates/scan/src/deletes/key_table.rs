@@ -1,11 +1,15 @@
 //! A compact map from the keys of equality deletes to the last file that has each.
 //!
 //! Entries are sorted by key, and a directory of the keys' leading bits finds them. Unlike a hash
-//! table it has no empty slots and never doubles: an integer key takes 13 bytes.
+//! table it has no empty slots and never doubles: an integer key takes 13 bytes. A small table also
+//! has a bit filter, which rejects nearly all absent keys without a mispredicted branch.
 
 /// Bounds the time that one sort takes, and the memory that one reallocation copies.
 const SHARD_BITS: u32 = 8;
 const ENTRIES_PER_SLOT: usize = 4;
+/// The filter of more keys would not stay in the CPU's cache.
+const MAX_FILTERED_KEY_COUNT: usize = 64 << 10;
+const FILTER_BITS_PER_KEY: usize = 64;
 /// A full shard grows by one part in this many.
 pub(super) const GROWTH_DIVISOR: usize = 8;
 
@@ -14,6 +18,8 @@ pub(super) type Key<const N: usize> = [u32; N];
 
 pub(super) struct KeyTable<const N: usize> {
     shards: Vec<Shard<N>>,
+    /// One bit for each range of the keys' first words. If it is empty, any key may be present.
+    filter: Vec<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -26,7 +32,7 @@ struct Shard<const N: usize> {
 
 impl<const N: usize> KeyTable<N> {
     pub(super) fn new() -> Self {
-        Self { shards: vec![Shard::default(); 1 << SHARD_BITS] }
+        Self { shards: vec![Shard::default(); 1 << SHARD_BITS], filter: Vec::new() }
     }
 
     pub(super) fn insert_key(&mut self, key: Key<N>, file_index: usize) {
@@ -51,11 +57,34 @@ impl<const N: usize> KeyTable<N> {
 
     /// Prepares the table for lookups. Each step of the iterator does a part, and returns its size.
     pub(super) fn index_keys(&mut self) -> impl Iterator<Item = usize> {
+        self.filter = self.create_filter();
         self.shards.iter_mut().filter(|shard| !shard.entries.is_empty()).map(Shard::index_keys)
     }
 
+    fn create_filter(&self) -> Vec<u64> {
+        let key_count = self.count_entries();
+        if key_count > MAX_FILTERED_KEY_COUNT {
+            return Vec::new();
+        }
+        let mut words = vec![0; (key_count * FILTER_BITS_PER_KEY).div_ceil(64)];
+        for &(key, _) in self.shards.iter().flat_map(|shard| &shard.entries) {
+            let bit_index = get_bit_index(key, words.len());
+            words[bit_index / 64] |= 1 << (bit_index % 64);
+        }
+        words
+    }
+
     /// Returns the index of the last file that has `key`.
+    #[inline]
     pub(super) fn find_key(&self, key: Key<N>) -> Option<usize> {
+        let bit_index = get_bit_index(key, self.filter.len());
+        match self.filter.get(bit_index / 64) {
+            Some(word) if word >> (bit_index % 64) & 1 == 0 => None,
+            _ => self.search_entries(key),
+        }
+    }
+
+    fn search_entries(&self, key: Key<N>) -> Option<usize> {
         let entry = self.list_candidates(key).iter().find(|entry| entry.0 == key);
         entry.map(|entry| entry.1 as usize)
     }
@@ -72,7 +101,7 @@ impl<const N: usize> KeyTable<N> {
             let entry_bytes = shard.entries.capacity() * size_of::<(Key<N>, u32)>();
             size_of_val(shard) + entry_bytes + size_of_val(&*shard.directory)
         };
-        self.shards.iter().map(measure_shard).sum()
+        self.shards.iter().map(measure_shard).sum::<usize>() + size_of_val(&*self.filter)
     }
 }
 
@@ -94,6 +123,10 @@ impl<const N: usize> Shard<N> {
 
 fn get_shard_index<const N: usize>(key: Key<N>) -> usize {
     (key[0] >> (u32::BITS - SHARD_BITS)) as usize
+}
+
+fn get_bit_index<const N: usize>(key: Key<N>, word_count: usize) -> usize {
+    ((u64::from(key[0]) * 64 * word_count as u64) >> u32::BITS) as usize
 }
 
 /// It never decreases with the keys of one shard.
@@ -118,6 +151,21 @@ pub(super) fn encode_bytes(bytes: &[u8]) -> Key<4> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn filter_passes_every_key_of_the_table_and_few_others() {
+        for key_count in [0, 1, 300, MAX_FILTERED_KEY_COUNT] {
+            let create_key = |index: usize| encode_integer(index as i64 * 3 - 100);
+            let mut table = KeyTable::new();
+            (0..key_count).for_each(|index| table.insert_key(create_key(index), index));
+            assert_eq!(table.index_keys().sum::<usize>(), key_count);
+            for index in 0..2 * key_count + 1000 {
+                assert_eq!(table.find_key(create_key(index)), (index < key_count).then_some(index));
+            }
+            let set_count: u32 = table.filter.iter().map(|word| word.count_ones()).sum();
+            assert!((key_count * 9 / 10..=key_count).contains(&(set_count as usize)));
+        }
+    }
 
     #[test]
     fn comparisons_grow_with_rows_plus_keys_and_not_their_product() {

@@ -1,14 +1,15 @@
 //! Gathers the columns of a build split, and its deletes, in the order of a join index.
 
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, AsArray, NullArray};
 use datafusion::common::Result;
 use datafusion::execution::memory_pool::MemoryReservation;
 use futures::TryStreamExt;
+use futures::lock::Mutex as AsyncMutex;
 use itertools::Itertools;
-use shoal_scan::{ScanContext, Split};
+use shoal_scan::{ScanContext, Split, WeakMap};
 use shoal_vector::loops::{fold_values, map_values};
 use shoal_vector::{Code, CodedVector, Codes, PackedVector, Selection, Values, Vector, with_codes};
 
@@ -23,8 +24,13 @@ const MIN_ROWS_PER_ENTRY: usize = 64;
 /// With this many build rows for each pair, only the matched rows are unpacked and concatenated.
 const MIN_ROWS_PER_SPARSE_PAIR: usize = 32;
 
+/// Held while columns of an index are gathered, so that concurrent queries gather them once.
+static GATHER_LOCKS: LazyLock<WeakMap<u128, AsyncMutex<()>>> = LazyLock::new(|| WeakMap::new(true));
+
 /// A join index with all that one query reads through it. Each list has an entry for each part.
 pub(super) struct JoinedSplit {
+    /// The index among the splits of the build scan.
+    pub(super) build_index: usize,
     /// Determines `index`.
     pub(super) cache_key: u128,
     pub(super) index: Arc<JoinIndex>,
@@ -35,46 +41,88 @@ pub(super) struct JoinedSplit {
 }
 
 impl JoinedSplit {
-    pub(super) async fn load(
+    /// Takes the columns that are in the memory cache. [`Self::load_remainder`] must follow.
+    pub(super) fn look_up_columns(
+        join: &IndexedJoin,
+        context: &ScanContext,
+        build_index: usize,
+        (cache_key, index): (u128, Arc<JoinIndex>),
+    ) -> Self {
+        let columns = vec![None; join.scan.get_spec().schema.fields().len()];
+        let mut joined = Self { build_index, cache_key, index, columns, deleted_rows: None };
+        joined.take_cached_columns(join, context);
+        joined
+    }
+
+    /// Returns the columns of the build scan that the query reads and that are not loaded.
+    pub(super) fn list_missing_columns(&self, join: &IndexedJoin) -> Vec<usize> {
+        join.column_indices.iter().copied().filter(|&it| self.columns[it].is_none()).collect()
+    }
+
+    /// Loads the missing columns and the deleted rows.
+    pub(super) async fn load_remainder(
+        &mut self,
+        join: &IndexedJoin,
+        context: &Arc<ScanContext>,
+        reservation: &MemoryReservation,
+    ) -> Result<()> {
+        let split = &join.scan.get_splits()[self.build_index];
+        if !self.list_missing_columns(join).is_empty() {
+            Box::pin(self.load_columns(join, context, split, reservation)).await?;
+        }
+        if !split.deletes.is_empty() {
+            self.deleted_rows = Some(self.load_deleted_rows(join, context, split).await?);
+        }
+        Ok(())
+    }
+
+    fn compute_column_key(&self, join: &IndexedJoin, column: usize) -> u128 {
+        compute_cache_key(("column", self.cache_key, join.scan.hash_column(column)))
+    }
+
+    fn take_cached_columns(&mut self, join: &IndexedJoin, context: &ScanContext) {
+        for &column in &join.column_indices {
+            if self.columns[column].is_none() {
+                self.columns[column] =
+                    context.get_join_tables(self.compute_column_key(join, column));
+            }
+        }
+    }
+
+    async fn load_columns(
+        &mut self,
         join: &IndexedJoin,
         context: &Arc<ScanContext>,
         split: &Split,
-        (cache_key, index): (u128, Arc<JoinIndex>),
         reservation: &MemoryReservation,
-    ) -> Result<Self> {
-        let mut columns = vec![None; join.scan.get_spec().schema.fields().len()];
-        let compute_key =
-            |column| compute_cache_key(("column", cache_key, join.scan.hash_column(column)));
-        let insert_column = |column, vectors: Vec<PackedVector>| {
+    ) -> Result<()> {
+        let keys = self.list_missing_columns(join).into_iter();
+        let keys = keys.map(|column| self.compute_column_key(join, column)).collect_vec();
+        let lock = GATHER_LOCKS.get_or_create(compute_cache_key(keys));
+        let _guard = lock.lock().await;
+        self.take_cached_columns(join, context);
+        let insert_column = |key, vectors: Vec<PackedVector>| {
             let (memory_bytes, vectors) = (measure_vectors(&vectors), Arc::new(vectors));
-            context.insert_join_tables(compute_key(column), vectors.clone(), memory_bytes);
+            context.insert_join_tables(key, vectors.clone(), memory_bytes);
             vectors
         };
-        for &column in &join.column_indices {
-            columns[column] = context.get_join_tables(compute_key(column));
-            if columns[column].is_none() {
-                let data_type = join.scan.get_spec().schema.field(column).data_type();
-                let vectors = Box::pin(load_vectors(context, compute_key(column), data_type)).await;
-                columns[column] = vectors.map(|vectors| insert_column(column, vectors));
-            }
+        for column in self.list_missing_columns(join) {
+            let key = self.compute_column_key(join, column);
+            let data_type = join.scan.get_spec().schema.field(column).data_type();
+            let vectors = load_vectors(context, key, data_type).await;
+            self.columns[column] = vectors.map(|vectors| insert_column(key, vectors));
         }
-        let missing =
-            join.column_indices.iter().copied().filter(|&it| columns[it].is_none()).collect_vec();
-        if !missing.is_empty() {
-            let gathered =
-                Box::pin(gather_columns(join, context, split, &index, &missing, reservation));
-            for (column, vectors) in missing.iter().copied().zip(gathered.await?) {
-                save_vectors(context, compute_key(column), measure_vectors(&vectors), || {
-                    vectors.clone()
-                });
-                columns[column] = Some(insert_column(column, vectors));
-            }
+        let missing = self.list_missing_columns(join);
+        if missing.is_empty() {
+            return Ok(());
         }
-        let mut joined = Self { cache_key, index, columns, deleted_rows: None };
-        if !split.deletes.is_empty() {
-            joined.deleted_rows = Some(joined.load_deleted_rows(join, context, split).await?);
+        let gathered = gather_columns(join, context, split, &self.index, &missing, reservation);
+        for (column, vectors) in missing.iter().copied().zip(gathered.await?) {
+            let key = self.compute_column_key(join, column);
+            save_vectors(context, key, measure_vectors(&vectors), || vectors.clone());
+            self.columns[column] = Some(insert_column(key, vectors));
         }
-        Ok(joined)
+        Ok(())
     }
 
     /// Returns the columns of the build scan for one part. Those that are not read have no type.

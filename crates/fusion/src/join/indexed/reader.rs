@@ -6,6 +6,7 @@ use std::sync::Arc;
 use datafusion::common::Result;
 use datafusion::execution::memory_pool::MemoryReservation;
 use futures::lock::Mutex as AsyncMutex;
+use futures::stream::{self, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -22,6 +23,9 @@ use crate::program::{Build, Join};
 
 /// The probe splits whose indexes are created in one pass over the build keys have this many rows.
 const PROBE_CHUNK_ROW_COUNT: u64 = 1 << 20;
+/// Build splits are read concurrently until they have this many rows, or are this many.
+const CONCURRENT_BUILD_ROW_COUNT: u64 = 1 << 20;
+const MAX_CONCURRENT_BUILD_COUNT: usize = 128;
 /// A larger directory forgets the build splits that the current query does not read.
 const MAX_DIRECTORY_LENGTH: usize = 4096;
 /// If fewer than one in this many probe rows are selected, only their matches are filtered.
@@ -67,6 +71,8 @@ struct JoinReader<'a> {
     current: Option<(usize, Vec<JoinedSplit>)>,
     /// The indexes of later probe splits that were created with those of an earlier one.
     created: FxHashMap<usize, IndexList>,
+    /// The later probe splits whose columns were gathered with those of an earlier one.
+    gathered: FxHashMap<usize, Vec<JoinedSplit>>,
 }
 
 impl<'a> IndexReader<'a> {
@@ -83,8 +89,17 @@ impl<'a> IndexReader<'a> {
                 join.scan.hash_column(join.build_key_index),
             );
             let (keys_hash, reservation) = (compute_cache_key(keys), reservation.new_empty());
-            let (current, created) = Default::default();
-            Some(JoinReader { join, context, probe, keys_hash, reservation, current, created })
+            let (current, created, gathered) = Default::default();
+            Some(JoinReader {
+                join,
+                context,
+                probe,
+                keys_hash,
+                reservation,
+                current,
+                created,
+                gathered,
+            })
         };
         let mut joins = joins.iter().map(create_reader).collect_vec();
         while joins.pop_if(|reader| reader.is_none()).is_some() {}
@@ -148,19 +163,70 @@ impl JoinReader<'_> {
         Ok(joined_rows)
     }
 
+    /// If a column is missing, it also gathers those of the next probe splits that have their indexes.
     async fn load_split(&mut self, probe_index: usize) -> Result<Vec<JoinedSplit>> {
+        if let Some(splits) = self.gathered.remove(&probe_index) {
+            return Ok(splits);
+        }
         let indexes = match self.created.remove(&probe_index) {
             Some(indexes) => indexes,
             None => self.load_indexes(probe_index).await?,
         };
-        let mut splits = Vec::new();
-        for (build_index, index) in indexes {
-            let split = &self.join.scan.get_splits()[build_index];
-            splits.push(
-                JoinedSplit::load(self.join, self.context, split, index, &self.reservation).await?,
-            );
+        let Self { join, context, probe, .. } = *self;
+        let look_up_columns = |indexes: IndexList| {
+            let look_up =
+                |(build, index)| JoinedSplit::look_up_columns(join, context, build, index);
+            indexes.into_iter().map(look_up).collect_vec()
+        };
+        let mut splits = look_up_columns(indexes);
+        if splits.iter().all(|split| split.list_missing_columns(join).is_empty()) {
+            for split in &mut splits {
+                split.load_remainder(join, context, &self.reservation).await?;
+            }
+            return Ok(splits);
         }
-        Ok(splits)
+        let mut chunk = FxHashMap::from_iter([(probe_index, splits)]);
+        let mut row_count = probe.get_splits()[probe_index].row_count;
+        for (index, split) in probe.get_splits().iter().enumerate().skip(probe_index + 1) {
+            row_count = row_count.saturating_add(split.row_count);
+            if row_count > PROBE_CHUNK_ROW_COUNT {
+                break;
+            }
+            let indexes = self.created.remove(&index).or_else(|| {
+                let lookup = self.look_up_indexes(index);
+                lookup.missing.is_empty().then_some(lookup.found)
+            });
+            chunk.extend(indexes.map(|indexes| (index, look_up_columns(indexes))));
+        }
+        self.load_concurrently(chunk.values_mut().flatten().collect()).await?;
+        self.gathered = chunk;
+        Ok(self.gathered.remove(&probe_index).expect("the chunk starts at probe_index"))
+    }
+
+    /// Completes `splits` so that the requests for different build splits overlap. The indexes of one
+    /// build split follow each other, because the first leaves its columns in the cache.
+    async fn load_concurrently(&self, splits: Vec<&mut JoinedSplit>) -> Result<()> {
+        let Self { join, context, ref reservation, .. } = *self;
+        let mut by_build = splits.into_iter().into_group_map_by(|split| split.build_index);
+        let build = KeyColumn { context, scan: &join.scan, column_index: join.build_key_index };
+        let build_indices = by_build.keys().copied();
+        let build_indices =
+            build_indices.sorted_by_key(|&it| (build.count_rows(&[it]), it)).collect_vec();
+        for indices in build.group_splits(&build_indices, CONCURRENT_BUILD_ROW_COUNT) {
+            let mut loads = Vec::new();
+            for index in indices {
+                let splits = by_build.remove(index).expect("each index is a key of by_build");
+                loads.push(async move {
+                    for split in splits {
+                        split.load_remainder(join, context, reservation).await?;
+                    }
+                    Result::<()>::Ok(())
+                });
+            }
+            let loads = stream::iter(loads).buffer_unordered(MAX_CONCURRENT_BUILD_COUNT);
+            loads.try_collect::<()>().await?;
+        }
+        Ok(())
     }
 
     /// Returns the indexes of a probe split. It creates those that are missing, and with them those
