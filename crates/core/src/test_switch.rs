@@ -46,6 +46,8 @@ pub enum TestSwitch {
     NoPlanTemplates,
     /// Every query runs, even if an identical one is running or has just finished.
     NoQuerySharing,
+    /// No query is evaluated incrementally.
+    NoIncrementalQueries,
     /// Every query without volatile functions is evaluated incrementally on one node, from its first run.
     ForceIncremental,
     /// DataFusion's operators run where a fused scan, filter and aggregate could.
@@ -80,6 +82,7 @@ const NAMES: &[(&str, TestSwitch)] = &[
     ("no-caches", TestSwitch::NoCaches),
     ("no-plan-templates", TestSwitch::NoPlanTemplates),
     ("no-query-sharing", TestSwitch::NoQuerySharing),
+    ("no-incremental-queries", TestSwitch::NoIncrementalQueries),
     ("force-incremental", TestSwitch::ForceIncremental),
     ("no-fusion", TestSwitch::NoFusion),
     ("no-direct-decoding", TestSwitch::NoDirectDecoding),

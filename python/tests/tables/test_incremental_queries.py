@@ -17,6 +17,7 @@ from support.dashboards import START_TIME, Dashboard, Lake, run_query
 from support.nodes import get_metric, wait_until
 
 ANSWERS = 'shoal_incremental_queries_total{outcome="answered"}'
+BACKGROUND_RUNS = 'shoal_incremental_runs_total{mode="background"}'
 COMPUTED_ROWS = "shoal_incremental_rows_total"
 REPLICAS = "shoal_incremental_replicas_total"
 UPDATED_CONSUMERS = "shoal_incremental_consumers_total"
@@ -175,6 +176,13 @@ class LargeLake(Lake):
                 transaction.add_files([url], check_duplicate_files=False)
             self.publish_table(table)
 
+    def append_large_file(self) -> None:
+        """Add more rows than a run reads in the foreground."""
+        rows = pq.read_table(self.choose_file_url())
+        url = f"{self.facts.location()}/data/{uuid4()}.parquet"
+        pq.write_table(rows.take(pa.array([0, 1, 2] * 400_000)), url)
+        self.facts.add_files([url], check_duplicate_files=False)
+
     def relabel_region(self) -> None:
         """Only payments have this kind."""
         table = self.catalog.load_table(("db", "regions"))
@@ -290,6 +298,23 @@ def test_backup_continues_from_the_state_of_a_lost_evaluator(wallboard):
     for panel in INVERTIBLE_PANELS:
         assert 0 < wallboard.measure_refresh(panel, COMPUTED_ROWS) < LARGE_ROW_COUNT / 20, panel
     wallboard.refresh_panels(PANELS)
+
+
+def test_cluster_answers_while_a_state_follows_a_large_commit(start_wallboard):
+    wallboard, panel = start_wallboard(), f"SELECT kind, count(*) {FACTS} GROUP BY 1"
+    bounds = (START_TIME + timedelta(seconds=it) for it in count())
+    wallboard.advance_range = lambda: f"at >= '{next(bounds)}'"
+    wait_until(lambda: wallboard.measure_refresh(panel, ANSWERS))
+    wallboard.apply_change(wallboard.lake.append_late_rows)
+    wait_until(lambda: wallboard.measure_refresh(panel, ANSWERS))
+    assert wallboard.sum_metric(BACKGROUND_RUNS) == 1
+
+    row_count = wallboard.sum_metric(COMPUTED_ROWS)
+    wallboard.apply_change(wallboard.lake.append_large_file)
+    assert wallboard.measure_refresh(panel, ANSWERS) == 0
+    wait_until(lambda: wallboard.sum_metric(BACKGROUND_RUNS) == 2)
+    wait_until(lambda: wallboard.measure_refresh(panel, ANSWERS))
+    assert wallboard.sum_metric(COMPUTED_ROWS) - row_count < 1_200_000 + LARGE_ROW_COUNT / 2
 
 
 def test_recurring_query_becomes_incremental_and_reports_its_own_errors(start_wallboard):

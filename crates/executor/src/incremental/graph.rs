@@ -88,7 +88,7 @@ impl GraphState {
 }
 
 pub(super) struct GraphRun {
-    jobs: JobRunner,
+    jobs: Arc<JobRunner>,
     context: Arc<TaskContext>,
     earlier: GraphState,
     is_first_run: bool,
@@ -114,7 +114,11 @@ enum Output {
 }
 
 impl GraphRun {
-    pub(super) fn new(jobs: JobRunner, context: Arc<TaskContext>, earlier: GraphState) -> Self {
+    pub(super) fn new(
+        jobs: Arc<JobRunner>,
+        context: Arc<TaskContext>,
+        earlier: GraphState,
+    ) -> Self {
         let outputs = StageOutputs::new(Arc::clone(&context));
         let is_first_run = earlier.scans.is_empty();
         Self { jobs, context, earlier, is_first_run, state: GraphState::default(), outputs }

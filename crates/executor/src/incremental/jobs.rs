@@ -1,34 +1,152 @@
-//! Runs the parts of an evaluation on the compute threads.
+//! Runs an evaluation on the compute threads, and moves it to the background if it has much to do.
+//!
+//! A driver waits for a run in the *foreground*, which precedes other queries. A compaction or the loss
+//! of a zone makes all of a node's runs costly at once, and admission does not count them. So such a run
+//! continues in the *background*, where few run at a time, and the cluster answers its query meanwhile.
 
 use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
 
 use datafusion::common::Result;
-use futures::{StreamExt, TryStreamExt, stream};
-use shoal_scan::{Split, TableScanExec};
+use futures::future::{Either, select};
+use futures::{StreamExt, TryStreamExt};
+use shoal_core::{Priority, QueryAccount, TestSwitch, UserKey, WorkloadClass};
+use shoal_scan::TableScanExec;
 use tokio::runtime::Handle;
+use tokio::sync::{Notify, SetOnce};
+use tokio::time::timeout;
 
-use super::row_sets::RowSets;
+use super::recurrence::RunGuard;
+use super::row_sets::{KeyedSplit, RowSets};
 use crate::pool::run_queue::QueryShare;
 use crate::pool::yielding::yield_between_batches;
 use crate::{Executor, wrap_error};
 
-/// Splits with fewer rows in total are decoded by the step that first reads them.
-const MIN_LOADED_ROW_COUNT: u64 = 256 << 10;
-const MAX_CONCURRENT_LOADS: usize = 8;
+/// The most rows that a run adds and subtracts in the foreground.
+const MAX_FOREGROUND_ROW_COUNT: u64 = 4 << 20;
+/// A row of a new file counts as this many, because it has to be read and decoded.
+const NEW_ROW_WEIGHT: u64 = 4;
+/// A run in the foreground precedes the queries of this period.
+const FOREGROUND_LEAD: Duration = Duration::from_millis(250);
+/// One in the background ranks as a query that arrives this much later. So it ends under overload too,
+/// which it relieves.
+const BACKGROUND_DELAY: Duration = Duration::from_secs(1);
+/// It bounds each of the two. A first run may read all its files from the store.
+const RUN_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Its jobs have the account and the priority of one run.
-#[derive(Clone)]
+/// The jobs of one run. Only one of them is runnable at a time.
 pub(super) struct JobRunner {
     pub(super) executor: Arc<Executor>,
-    pub(super) share: Arc<QueryShare>,
+    account: Arc<QueryAccount>,
+    user: UserKey,
     /// Scans need sockets, which the runtime of the compute threads does not have.
-    pub(super) runtime: Handle,
+    runtime: Handle,
+    foreground_row_count: AtomicU64,
+    background_request: Notify,
+    /// Set once the run may continue in the background.
+    background_share: SetOnce<Arc<QueryShare>>,
 }
 
 impl JobRunner {
-    pub(super) async fn run_job<T: Send + 'static>(
+    pub(super) fn new(executor: Arc<Executor>, account: Arc<QueryAccount>, user: UserKey) -> Self {
+        let (foreground_row_count, background_request, background_share) = Default::default();
+        let runtime = Handle::current();
+        Self {
+            executor,
+            account,
+            user,
+            runtime,
+            foreground_row_count,
+            background_request,
+            background_share,
+        }
+    }
+
+    /// Returns the output of `evaluation`, which calls [`Self::count_rows`] before its costly steps.
+    pub(super) async fn run_evaluation<T: Send + 'static>(
+        self: &Arc<Self>,
+        run: &mut RunGuard<'_>,
+        evaluation: impl Future<Output = T> + Send + 'static,
+    ) -> Result<T> {
+        let get_time = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let mut evaluation = Box::pin(evaluation);
+        if !run.is_in_background() {
+            let jobs = Arc::clone(self);
+            let foreground = async move {
+                match select(evaluation, pin!(jobs.background_request.notified())).await {
+                    Either::Left((output, _)) => Either::Left(output),
+                    Either::Right(((), remainder)) => Either::Right(remainder),
+                }
+            };
+            let share = self.create_share(get_time().saturating_sub(FOREGROUND_LEAD));
+            evaluation = match timeout(RUN_TIMEOUT, self.run_job(share, foreground))
+                .await
+                .map_err(wrap_error)?
+            {
+                Either::Left(output) => return Ok(output),
+                Either::Right(remainder) => remainder,
+            };
+            run.enter_background().await;
+        }
+        let share = self.create_share(get_time() + BACKGROUND_DELAY);
+        _ = self.background_share.set(Arc::clone(&share));
+        timeout(RUN_TIMEOUT, self.run_job(share, evaluation)).await.map_err(wrap_error)
+    }
+
+    /// Returns once the run may process `row_count` further rows. The caller must have no scan in
+    /// progress, because other scans might wait for its columns.
+    pub(super) async fn count_rows(&self, row_count: u64) {
+        let row_count = row_count.min(MAX_FOREGROUND_ROW_COUNT + 1);
+        if self.foreground_row_count.fetch_add(row_count, Relaxed) + row_count
+            > MAX_FOREGROUND_ROW_COUNT
+        {
+            self.background_request.notify_one();
+            self.background_share.wait().await;
+        }
+    }
+
+    /// The same for the rows of those of `splits` whose keys are not known to the state.
+    pub(super) async fn count_new_rows(
         &self,
+        splits: &[KeyedSplit<'_>],
+        is_known: impl Fn(&u128) -> bool,
+    ) {
+        let new_splits = splits.iter().filter(|(key, _)| !is_known(key));
+        let row_count = new_splits.map(|(_, it)| it.row_count).fold(0, u64::saturating_add);
+        let is_forced = TestSwitch::ForceIncremental.is_enabled();
+        let weight = if is_forced { u64::MAX } else { NEW_ROW_WEIGHT };
+        self.count_rows(row_count.saturating_mul(weight)).await;
+    }
+
+    /// In the background, caches the columns of `scan` for those of `row_sets` that are not `known`.
+    /// Other queries share them, so this job is not part of the run's measured time.
+    pub(super) async fn load_new_rows(
+        &self,
+        scan: &TableScanExec,
+        row_sets: &RowSets,
+        known: &RowSets,
+    ) -> Result<()> {
+        let Some(share) = self.background_share.get() else { return Ok(()) };
+        let new_sets = row_sets.iter().filter(|(key, _)| !known.contains_key(key));
+        let splits = new_sets.filter_map(|(_, it)| it.rows.confine_split(&it.split));
+        let segments = scan.with_splits(splits.collect());
+        let segments = segments.read_segments(Arc::clone(&self.executor.scan));
+        let loading = yield_between_batches(segments.boxed()).try_for_each(async |_| Ok(()));
+        self.run_job(Arc::clone(share), loading).await.map_err(wrap_error)
+    }
+
+    fn create_share(&self, unix_time: Duration) -> Arc<QueryShare> {
+        let (class, accepted_at_micros) = (WorkloadClass::Dashboard, unix_time.as_micros() as u64);
+        let priority = Priority { class, accepted_at_micros };
+        self.executor.pool.create_share(Arc::clone(&self.account), priority, self.user)
+    }
+
+    async fn run_job<T: Send + 'static>(
+        &self,
+        share: Arc<QueryShare>,
         future: impl Future<Output = T> + Send + 'static,
     ) -> T {
         let (runtime, mut future) = (self.runtime.clone(), Box::pin(future));
@@ -36,31 +154,6 @@ impl JobRunner {
             let _runtime = runtime.enter();
             future.as_mut().poll(context)
         });
-        self.executor.pool.run_job(Arc::clone(&self.share), job).await.0
-    }
-
-    /// Caches the columns of `scan` for those of `row_sets` that are not `known`, on several threads.
-    /// Decoding a compacted file takes ten times as long as the rest of a run, which has one thread.
-    pub(super) async fn load_new_rows(
-        &self,
-        scan: &TableScanExec,
-        row_sets: &RowSets,
-        known: &RowSets,
-    ) -> Result<()> {
-        let new_sets = row_sets.iter().filter(|(key, _)| !known.contains_key(key));
-        let (mut loads, mut splits, mut row_count) = (Vec::new(), Vec::<Split>::new(), 0_u64);
-        for split in new_sets.filter_map(|(_, it)| it.rows.confine_split(&it.split)) {
-            row_count = row_count.saturating_add(split.row_count);
-            splits.push(split);
-            if row_count >= MIN_LOADED_ROW_COUNT {
-                let segments = scan.with_splits(std::mem::take(&mut splits));
-                let segments = segments.read_segments(Arc::clone(&self.executor.scan));
-                let segments = yield_between_batches(segments.boxed());
-                loads.push(self.run_job(segments.try_for_each(async |_| Ok(()))));
-                row_count = 0;
-            }
-        }
-        let loads = stream::iter(loads).buffer_unordered(MAX_CONCURRENT_LOADS);
-        loads.try_collect().await.map_err(wrap_error)
+        self.executor.pool.run_job(share, job).await.0
     }
 }

@@ -1,7 +1,7 @@
 //! Answers a query that keeps recurring on one node, from the rows that changed since its last run.
 //!
 //! 1. `recurrence` recognises the runs of one query, and decides whether to keep state for it.
-//! 2. `graph` runs all stages of a run in this process, without tasks or shuffles.
+//! 2. `graph` runs all stages of a run in this process, without tasks or shuffles. `jobs` decides when.
 //! 3. `scan_stage` keeps the output of a stage that reduces a scan, with the `row_sets` that it includes
 //!    of that scan and of its `joined_tables`. `reduction` adds the output of new rows to it, and
 //!    subtracts that of removed ones.
@@ -30,9 +30,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use datafusion::common::{DataFusionError, Result};
 use metrics::counter;
-use shoal_core::{Priority, QueryGraph, QueryId, UserKey, WorkloadClass};
-use tokio::runtime::Handle;
-use tokio::time::timeout;
+use shoal_core::{QueryGraph, QueryId, Resource, UserKey, WorkloadClass};
 
 use self::graph::GraphRun;
 use self::jobs::JobRunner;
@@ -44,9 +42,6 @@ use crate::attempt::task_time::measure_cpu_time;
 use crate::attempt::wait_for_stop;
 use crate::{Executor, find_cause, wrap_error};
 
-/// It bounds the first run, which may read all its files from the store.
-const RUN_TIMEOUT: Duration = Duration::from_secs(60);
-
 /// Returns the result of `graph`, and keeps its state for the next run of `query`.
 pub(crate) async fn evaluate_graph(
     executor: &Arc<Executor>,
@@ -55,8 +50,11 @@ pub(crate) async fn evaluate_graph(
     graph: QueryGraph,
     user: UserKey,
 ) -> Result<RecordBatch> {
-    let (account_id, class) = (QueryId(rand::random()), WorkloadClass::Dashboard);
-    let _lease = executor.open_account(account_id, class, user);
+    let Some(mut run) = query.start_run().await else {
+        return Err(create_fallback_error("another run is in the background"));
+    };
+    let account_id = QueryId(rand::random());
+    let _lease = executor.open_account(account_id, WorkloadClass::Dashboard, user);
     let entry = executor.store.open_query(account_id);
     let account = Arc::clone(&entry.memory.account);
     let context = AttemptResources::new(executor, &entry.memory, false).create_context(
@@ -65,22 +63,20 @@ pub(crate) async fn evaluate_graph(
         None,
     )?;
 
-    let mut run = query.start_run().await;
     // A run that fails or is dropped leaves no state.
     let earlier = states.take_state(query.state_key).unwrap_or_default();
-    let priority = Priority { class, accepted_at_micros: run.get_priority_micros() };
-    let share = executor.pool.create_share(Arc::clone(&account), priority, user);
-    let jobs = JobRunner { executor: Arc::clone(executor), share, runtime: Handle::current() };
-    let evaluation = GraphRun::new(jobs.clone(), context, earlier).run_graph(graph);
-    // The time leaves out the loading of columns, which other queries share.
+    let jobs = Arc::new(JobRunner::new(Arc::clone(executor), Arc::clone(&account), user));
+    let evaluation = GraphRun::new(Arc::clone(&jobs), context, earlier).run_graph(graph);
     let (outcome, cpu_time) = tokio::select! {
-        outcome = timeout(RUN_TIMEOUT, jobs.run_job(measure_cpu_time(evaluation))) => {
-            outcome.unwrap_or_else(|cause| (Err(wrap_error(cause)), Duration::ZERO))
+        outcome = jobs.run_evaluation(&mut run, measure_cpu_time(evaluation)) => {
+            outcome.unwrap_or_else(|cause| (Err(cause), Duration::ZERO))
         }
         cause = wait_for_stop(&account) => (Err(wrap_error(cause)), Duration::ZERO),
     };
-    let compute_micros = jobs.share.get_compute_time().as_micros() as u64;
-    counter!("shoal_incremental_cpu_microseconds_total").increment(compute_micros);
+    let mode = if run.is_in_background() { "background" } else { "foreground" };
+    counter!("shoal_incremental_runs_total", "mode" => mode).increment(1);
+    counter!("shoal_incremental_cpu_microseconds_total", "mode" => mode)
+        .increment(account.get_used(Resource::ComputeNanos) / 1000);
     if outcome.as_ref().is_err_and(|error| find_cause::<ScanTooLarge>(error).is_some()) {
         run.request_indexed_graph();
     }

@@ -2,30 +2,35 @@
 //!
 //! It decides only where a query runs, so a lost entry or a collision costs only time.
 
+use std::future::pending;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use shoal_core::TestSwitch;
 use shoal_planner::Recurrence;
-use tokio::sync::{Mutex as AsyncMutex, MutexGuard, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Mutex as AsyncMutex, MutexGuard, OwnedSemaphorePermit, Semaphore, watch};
 
 const KEY_COUNT: usize = 32 << 10;
-/// A run with a state precedes the queries of this period. It falls behind them if it computes for long.
-const REFRESH_LEAD: Duration = Duration::from_millis(250);
 /// Queries with one key differ in their time ranges.
 const MAX_QUERIES_PER_KEY: usize = 8;
-/// State costs about one more run, and pays only for a query that has recurred this often.
-const MIN_SIGHTING_COUNT: u32 = 4;
-const MAX_SIGHTING_INTERVAL: Duration = Duration::from_secs(70);
+/// The count of a query's sightings decays to 1/e in this time.
+const SIGHTING_DECAY_TIME: Duration = Duration::from_secs(120);
+/// A state makes this node read and cache columns that other nodes have, at its first run and after
+/// each compaction. Only a query with this count repays that: see `journal/incremental-states.md`.
+const MIN_SIGHTING_COUNT: f32 = 8.0;
+/// The same for a query that has a state.
+const MIN_CONTINUED_SIGHTING_COUNT: f32 = 5.0;
 /// A run has one thread. The cluster answers sooner than runs that take longer on average.
 const MAX_MEAN_COMPUTE_TIME: Duration = Duration::from_millis(250);
 /// A longer run that could use no state saves the cluster nothing, and has only one thread.
 const MAX_REBUILD_TIME: Duration = Duration::from_millis(50);
-/// How many more such runs than others are tolerated, as after a change of the plan.
-const MAX_REBUILD_COUNT: u32 = 2;
+/// It takes this many other runs to repay such a *rebuild*, or a later run in the background.
+const RUNS_PER_REBUILD: u32 = 3;
+/// Three rebuilds in a row are tolerated, as after the compactions of joined tables.
+const MAX_OWED_RUN_COUNT: u32 = 3 * RUNS_PER_REBUILD;
 /// The query's form causes them, so its first exclusion is as long as after this many failures.
 const FAILURES_PER_REBUILD_EXCLUSION: u32 = 5;
 /// The compute time beyond the mean that is tolerated, as for a compaction.
@@ -38,15 +43,12 @@ const MIN_EXCLUSION_TIME: Duration = Duration::from_secs(15);
 const EXCLUSION_TIME_PER_WASTED_TIME: u32 = 50;
 const MAX_EXCLUSION_TIME: Duration = Duration::from_secs(3600);
 const MAX_EXCLUSION_DOUBLINGS: u32 = 7;
-/// First runs may read much from the store.
-const MAX_CONCURRENT_FIRST_RUNS: usize = 4;
-/// A first run ranks as a query that arrives this much later.
-const FIRST_RUN_DELAY: Duration = Duration::from_secs(1);
+const THREADS_PER_BACKGROUND_RUN: usize = 4;
 
 /// The queries whose keys hash to this node.
 pub(crate) struct RecurrenceTable {
     queries: Cache<u128, Arc<Mutex<Vec<Arc<RecurringQuery>>>>>,
-    first_run_permits: Arc<Semaphore>,
+    background_permits: Arc<Semaphore>,
 }
 
 /// The runs that have one key, and whose time ranges follow each other closely.
@@ -55,6 +57,9 @@ pub(crate) struct RecurringQuery {
     pub(super) state_key: u128,
     history: Mutex<QueryHistory>,
     run_lock: AsyncMutex<()>,
+    /// Whether a run is in the [background](super::jobs), or waits for a permit.
+    is_in_background: watch::Sender<bool>,
+    background_permits: Arc<Semaphore>,
 }
 
 /// The graph that an evaluator asks for.
@@ -70,12 +75,13 @@ struct QueryHistory {
     form: GraphForm,
     recurrence: Recurrence,
     seen_at: Instant,
-    sighting_count: u32,
+    sighting_count: f32,
+    /// Whether a run on this node has left a state. A replica does not count, as its columns are cold.
     has_state: bool,
     /// When the run in progress began.
     running_since: Option<Instant>,
     excess_time: Duration,
-    rebuild_count: u32,
+    owed_run_count: u32,
     failure_count: u32,
     excluded_until: Instant,
 }
@@ -85,33 +91,34 @@ struct QueryHistory {
 pub(super) struct RunGuard<'a> {
     query: &'a RecurringQuery,
     is_successful: bool,
+    permit: Option<OwnedSemaphorePermit>,
     _lock: MutexGuard<'a, ()>,
 }
 
-impl Default for RecurrenceTable {
-    fn default() -> Self {
-        let first_run_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_FIRST_RUNS));
-        Self { queries: Cache::new(KEY_COUNT), first_run_permits }
-    }
-}
-
 impl RecurrenceTable {
+    pub(crate) fn new(thread_count: usize) -> Self {
+        let permits = Semaphore::new(thread_count.div_ceil(THREADS_PER_BACKGROUND_RUN));
+        Self { queries: Cache::new(KEY_COUNT), background_permits: permits.into() }
+    }
+
     /// Counts a run of `recurrence`, and returns the graph that its driver should send, if any.
     pub(crate) fn record_sighting(&self, recurrence: Recurrence) -> Option<GraphForm> {
         let (query, now) = (self.find_query(&recurrence), Instant::now());
         let mut history = query.history.lock();
-        let is_steady = now - history.seen_at <= MAX_SIGHTING_INTERVAL;
-        history.sighting_count =
-            if is_steady { history.sighting_count.saturating_add(1) } else { 1 };
+        let decay = (-(now - history.seen_at).div_duration_f32(SIGHTING_DECAY_TIME)).exp();
+        history.sighting_count = history.sighting_count * decay + 1.0;
         (history.recurrence, history.seen_at) = (recurrence, now);
-        let is_blocked = history
-            .running_since
-            .is_some_and(|start| !history.has_state || now - start > MAX_BLOCKING_TIME);
+        let is_blocked = *query.is_in_background.borrow()
+            || history.running_since.is_some_and(|start| now - start > MAX_BLOCKING_TIME);
+        let can_run = match history.has_state {
+            true => history.sighting_count >= MIN_CONTINUED_SIGHTING_COUNT,
+            false => {
+                history.sighting_count >= MIN_SIGHTING_COUNT
+                    && self.background_permits.available_permits() > 0
+            }
+        };
         let is_offered = TestSwitch::ForceIncremental.is_enabled()
-            || (history.has_state || history.sighting_count >= MIN_SIGHTING_COUNT)
-                && now >= history.excluded_until
-                && !is_blocked
-                && (history.has_state || self.first_run_permits.available_permits() > 0);
+            || can_run && now >= history.excluded_until && !is_blocked;
         is_offered.then_some(history.form)
     }
 
@@ -123,43 +130,35 @@ impl RecurrenceTable {
         let index = queries.iter().position(|it| it.history.lock().recurrence.is_near(recurrence));
         let query = match index {
             Some(index) => queries.remove(index),
-            None => Arc::new(RecurringQuery::new(recurrence.clone())),
+            None => Arc::new(RecurringQuery::new(recurrence.clone(), &self.background_permits)),
         };
         queries.truncate(MAX_QUERIES_PER_KEY - 1);
         queries.insert(0, Arc::clone(&query));
         query
     }
-
-    /// Returns a permit for the first run of `query`, unless one is in progress or too many are.
-    pub(crate) fn claim_first_run(&self, query: &RecurringQuery) -> Option<OwnedSemaphorePermit> {
-        let mut history = query.history.lock();
-        let permit = Arc::clone(&self.first_run_permits).try_acquire_owned().ok();
-        let permit = permit.filter(|_| history.running_since.is_none())?;
-        history.running_since = Some(Instant::now());
-        Some(permit)
-    }
 }
 
 impl RecurringQuery {
-    fn new(recurrence: Recurrence) -> Self {
+    fn new(recurrence: Recurrence, background_permits: &Arc<Semaphore>) -> Self {
         let history = QueryHistory {
             form: GraphForm::Incremental,
             recurrence,
             seen_at: Instant::now(),
-            sighting_count: 0,
+            sighting_count: 0.0,
             has_state: false,
             running_since: None,
             excess_time: Duration::ZERO,
-            rebuild_count: 0,
+            owed_run_count: 0,
             failure_count: 0,
             excluded_until: Instant::now(),
         };
-        Self { state_key: rand::random(), history: history.into(), run_lock: AsyncMutex::new(()) }
-    }
-
-    /// Returns whether the last run has left state.
-    pub(crate) fn has_state(&self) -> bool {
-        self.history.lock().has_state
+        Self {
+            state_key: rand::random(),
+            history: history.into(),
+            run_lock: AsyncMutex::new(()),
+            is_in_background: watch::Sender::new(false),
+            background_permits: Arc::clone(background_permits),
+        }
     }
 
     pub(super) fn record_eviction(&self) {
@@ -179,7 +178,7 @@ impl RecurringQuery {
         form: GraphForm,
     ) -> Option<MutexGuard<'_, ()>> {
         let (lock, mut history) = (self.run_lock.try_lock().ok()?, self.history.lock());
-        (history.recurrence, history.form, history.has_state) = (recurrence, form, true);
+        (history.recurrence, history.form, history.has_state) = (recurrence, form, false);
         Some(lock)
     }
 
@@ -192,26 +191,47 @@ impl RecurringQuery {
         history.excluded_until = Instant::now() + (exclusion_time * factor).min(MAX_EXCLUSION_TIME);
         history.failure_count = history.failure_count.saturating_add(1);
         (history.has_state, history.running_since) = (false, None);
-        (history.excess_time, history.rebuild_count) = (Duration::ZERO, 0);
+        (history.excess_time, history.owed_run_count) = (Duration::ZERO, 0);
     }
 
-    pub(super) async fn start_run(&self) -> RunGuard<'_> {
-        let lock = self.run_lock.lock().await;
+    /// Returns once no driver should wait for the query.
+    pub(crate) async fn wait_for_background_run(&self) {
+        if TestSwitch::ForceIncremental.is_enabled() {
+            pending::<()>().await;
+        }
+        _ = self.is_in_background.subscribe().wait_for(|&it| it).await;
+    }
+
+    /// Returns `None` instead of waiting for a run in the background. A first run starts there.
+    pub(super) async fn start_run(&self) -> Option<RunGuard<'_>> {
+        let is_first = !self.history.lock().has_state && !TestSwitch::ForceIncremental.is_enabled();
+        let (lock, permit) = if is_first {
+            let lock = self.run_lock.try_lock().ok()?;
+            let permit = Arc::clone(&self.background_permits).try_acquire_owned().ok()?;
+            self.is_in_background.send_replace(true);
+            (lock, Some(permit))
+        } else {
+            tokio::select! {
+                biased;
+                () = self.wait_for_background_run() => return None,
+                lock = self.run_lock.lock() => (lock, None),
+            }
+        };
         self.history.lock().running_since = Some(Instant::now());
-        RunGuard { query: self, is_successful: false, _lock: lock }
+        Some(RunGuard { query: self, is_successful: false, permit, _lock: lock })
     }
 }
 
 impl RunGuard<'_> {
-    /// A driver waits for any run but the first, and a late answer causes many more tasks. A first
-    /// run follows new queries, but must end under overload too, which it relieves.
-    pub(super) fn get_priority_micros(&self) -> u64 {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let position = match self.query.has_state() {
-            true => now.saturating_sub(REFRESH_LEAD),
-            false => now + FIRST_RUN_DELAY,
-        };
-        position.as_micros() as u64
+    pub(super) fn is_in_background(&self) -> bool {
+        self.permit.is_some()
+    }
+
+    /// Releases the drivers that wait for the query, and waits for a permit.
+    pub(super) async fn enter_background(&mut self) {
+        self.query.is_in_background.send_replace(true);
+        self.permit = Arc::clone(&self.query.background_permits).acquire_owned().await.ok();
+        self.query.history.lock().running_since = Some(Instant::now());
     }
 
     pub(super) fn request_indexed_graph(&self) {
@@ -228,12 +248,14 @@ impl RunGuard<'_> {
         if std::mem::replace(&mut history.has_state, true) {
             history.excess_time =
                 (history.excess_time + compute_time).saturating_sub(MAX_MEAN_COMPUTE_TIME);
-            history.rebuild_count = match !is_reused && compute_time > MAX_REBUILD_TIME {
-                true => history.rebuild_count + 1,
-                false => history.rebuild_count.saturating_sub(1),
+            let is_rebuild = !is_reused && compute_time > MAX_REBUILD_TIME
+                || self.is_in_background() && !TestSwitch::ForceIncremental.is_enabled();
+            history.owed_run_count = match is_rebuild {
+                true => history.owed_run_count + RUNS_PER_REBUILD,
+                false => history.owed_run_count.saturating_sub(1),
             };
         }
-        let is_rebuilt_often = history.rebuild_count > MAX_REBUILD_COUNT;
+        let is_rebuilt_often = history.owed_run_count > MAX_OWED_RUN_COUNT;
         if is_rebuilt_often {
             history.failure_count = history.failure_count.max(FAILURES_PER_REBUILD_EXCLUSION);
         }
@@ -248,5 +270,6 @@ impl Drop for RunGuard<'_> {
             true => self.query.history.lock().running_since = None,
             false => self.query.record_failure(),
         }
+        self.query.is_in_background.send_replace(false);
     }
 }

@@ -104,6 +104,8 @@ impl ScanStage<'_> {
     ) -> Result<ScanState> {
         let JoinedTables { scan_context, context, .. } = self.joins;
         let mut splits = select_splits(scan_context, self.reader, self.scan, splits).await?;
+        let is_known = |key: &u128| earlier.iter().any(|it| it.row_sets.contains_key(key));
+        self.joins.jobs.count_new_rows(&splits, is_known).await;
         let later = self.joins.read_rows(&mut joined_rows).await?;
         // An error in the rows of the earlier run, such as an evicted file, only discards its output.
         let keys = match earlier.is_empty() {
@@ -242,7 +244,9 @@ impl ScanStage<'_> {
         if splits.is_empty() {
             return Ok(Vec::new());
         }
-        counter!("shoal_incremental_rows_total").increment(count_masked_rows(&splits));
+        let row_count = count_masked_rows(&splits);
+        self.joins.jobs.count_rows(row_count).await;
+        counter!("shoal_incremental_rows_total").increment(row_count);
         self.run_plan(splits, joined_rows).await
     }
 

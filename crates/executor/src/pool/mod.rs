@@ -158,6 +158,10 @@ impl ComputePool {
         Ok(pool)
     }
 
+    pub(crate) fn get_slot_count(&self) -> usize {
+        self.shared.slot_count
+    }
+
     /// See [`SlowdownMeter::take_sample`]. The control thread calls it, so it never waits.
     pub(crate) fn sample_slowdown(&self) -> Option<f32> {
         let mut state = self.shared.state.try_lock()?;

@@ -124,7 +124,7 @@ impl ResultIndex {
         decode_page::<()>(response.filter(|it| !it.is_empty())?).ok()?.0.pop()
     }
 
-    /// The response is empty unless it has the result. No driver waits for a first run.
+    /// The response is empty unless it has the result. No driver waits for a run in the background.
     pub(super) async fn serve_evaluation(
         &self,
         recurrence: Recurrence,
@@ -136,15 +136,9 @@ impl ResultIndex {
         if self.recurrences.record_sighting(recurrence) != Some(form) {
             return Ok(Bytes::new());
         }
-        let is_first = !query.has_state() && !TestSwitch::ForceIncremental.is_enabled();
-        let permit = is_first.then(|| self.recurrences.claim_first_run(&query)).flatten();
-        if is_first && permit.is_none() {
-            return Ok(Bytes::new());
-        }
-        let states = Arc::clone(&self.states);
+        let (states, awaited_query) = (Arc::clone(&self.states), Arc::clone(&query));
         let run = tokio::spawn(async move {
-            let (_permit, outcome) =
-                (permit, evaluate_graph(&executor, &states, &query, graph, user).await);
+            let outcome = evaluate_graph(&executor, &states, &query, graph, user).await;
             let rows =
                 outcome.inspect_err(|cause| tracing::debug!(%cause, "a query is not incremental"));
             let rows = rows.ok()?;
@@ -154,12 +148,12 @@ impl ResultIndex {
             }
             Some(rows)
         });
-        if is_first {
-            return Ok(Bytes::new());
-        }
-        match timeout(get_answer_timeout(), run).await {
-            Ok(Ok(Some(rows))) => encode_page(Some(rows), &()),
-            _ => Ok(Bytes::new()),
+        tokio::select! {
+            outcome = timeout(get_answer_timeout(), run) => match outcome {
+                Ok(Ok(Some(rows))) => encode_page(Some(rows), &()),
+                _ => Ok(Bytes::new()),
+            },
+            () = awaited_query.wait_for_background_run() => Ok(Bytes::new()),
         }
     }
 }

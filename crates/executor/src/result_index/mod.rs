@@ -113,7 +113,8 @@ impl ResultIndex {
     /// Makes `executor` publish its results through `peers`.
     pub fn new(executor: Arc<Executor>, peers: Arc<dyn IndexPeers>) -> Self {
         let peers = Arc::clone(executor.index_peers.get_or_init(|| peers));
-        let (suspects, replications, recurrences) = Default::default();
+        let (suspects, replications) = Default::default();
+        let recurrences = Arc::new(RecurrenceTable::new(executor.pool.get_slot_count()));
         let evaluated_keys = Cache::new(EVALUATED_KEY_COUNT);
         let states = Arc::new(StateStore::new(Arc::clone(&executor.scan)));
         Self { executor, peers, suspects, replications, recurrences, states, evaluated_keys }

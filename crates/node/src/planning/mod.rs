@@ -195,7 +195,9 @@ pub(crate) fn describe_recurrence(
     plan: &PlanRef,
 ) -> Option<Recurrence> {
     let is_eligible = session.get_workload_class() == WorkloadClass::Dashboard
-        && ![TestSwitch::NoQuerySharing, TestSwitch::NoCaches].iter().any(|it| it.is_enabled());
+        && ![TestSwitch::NoIncrementalQueries, TestSwitch::NoQuerySharing, TestSwitch::NoCaches]
+            .iter()
+            .any(|it| it.is_enabled());
     (session.is_fragment_cache_enabled()
         && query.get_write().is_none()
         && !session.has_temporary_objects()
