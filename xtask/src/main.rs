@@ -28,6 +28,10 @@ const WRITER_PACKAGES: &str =
 /// The conda-forge packages of the servers that the Python tests start.
 const SERVER_PACKAGES: &str = "minio-server=2025.01.20.14.49.07 postgresql=18 seaweedfs=4.18";
 
+/// The conda-forge packages against which the Helm chart is tested. They take 700 MB.
+const KUBERNETES_PACKAGES: &str =
+    "kubernetes-helm=4.2 kubernetes-server=1.34 kubernetes-client=1.34 etcd=3.4";
+
 /// The OpenID Connect provider of the tests, from npm, and its runtime, from conda-forge.
 const PROVIDER_PACKAGES: [&str; 2] = ["oidc-provider@9.18.0", "nodejs=24"];
 
@@ -92,7 +96,8 @@ impl Repository {
         install_debian_package("nftables", "command -v nft");
         install_debian_package("default-jdk-headless", "command -v javac");
         install_debian_package("libpostgresql-jdbc-java", "ls /usr/share/java/postgresql.jar");
-        self.install_servers()?;
+        self.install_conda_packages("tools", SERVER_PACKAGES)?;
+        self.install_conda_packages("kubernetes", KUBERNETES_PACKAGES)?;
         // With pandas installed, PyArrow would convert values in other ways.
         self.install_separate_environment("writers", WRITER_PACKAGES)?;
         self.install_promtool();
@@ -168,11 +173,9 @@ impl Repository {
         })
     }
 
-    fn install_servers(&self) -> Result<()> {
-        let directory = self.target_directory.join("tools");
-        install_if_changed(&directory, SERVER_PACKAGES, || {
-            create_conda_environment(&directory, SERVER_PACKAGES)
-        })
+    fn install_conda_packages(&self, name: &str, packages: &str) -> Result<()> {
+        let directory = self.target_directory.join(name);
+        install_if_changed(&directory, packages, || create_conda_environment(&directory, packages))
     }
 
     fn run_lints(&self) -> Result<()> {

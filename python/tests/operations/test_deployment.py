@@ -1,28 +1,15 @@
-"""The service definitions in deploy/, and a node under a container's limits."""
+"""The systemd unit in deploy/, and a node under a container's limits."""
 
-import re
-import socket
 import subprocess
 from configparser import ConfigParser
 from pathlib import Path
 
 import psycopg
 import pytest
-import yaml
 
 from support.nodes import run_node
 
 DEPLOY_DIRECTORY = Path(__file__).parents[3] / "deploy"
-
-
-def read_container():
-    deployment = next(yaml.safe_load_all((DEPLOY_DIRECTORY / "kubernetes.yaml").read_text()))
-    container = deployment["spec"]["template"]["spec"]["containers"][0]
-    return container, dict(argument.split("=", 1) for argument in container["args"][1:])
-
-
-def parse_gibibytes(text):
-    return int(re.fullmatch(r"(\d+)GiB?", text)[1])
 
 
 @pytest.fixture
@@ -38,28 +25,6 @@ def test_systemd_restarts_a_node_without_a_limit():
 
     assert unit["Service"]["Restart"] == "always"
     assert unit["Unit"].get("StartLimitIntervalSec") == "0"
-
-
-def test_pod_requests_more_storage_than_its_disk_cache_and_spill_files():
-    container, flags = read_container()
-
-    requested_size = container["resources"]["requests"]["ephemeral-storage"]
-    limits = [flags["--disk-cache-limit"], flags["--spill-limit"]]
-    assert parse_gibibytes(requested_size) > sum(map(parse_gibibytes, limits))
-
-
-def test_node_starts_with_the_peer_flags_of_an_ipv6_pod(node_command, tmp_path):
-    try:
-        socket.create_server(("::1", 0), family=socket.AF_INET6).close()
-    except OSError:
-        pytest.skip("the machine has no IPv6 loopback address")
-    _, flags = read_container()
-    for name in {"--peer-listen", "--advertise"} & set(flags):
-        value = flags[name].replace("$(POD_IP)", "::1").replace(":7000", ":0")
-        node_command.append(f"{name}={value}")
-
-    with run_node(node_command, tmp_path) as node:
-        assert node["peer"].startswith("[::1]:")
 
 
 def test_default_memory_limit_is_within_the_cgroups(node_command, tmp_path):
