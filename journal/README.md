@@ -92,4 +92,5 @@ Each file records one design decision: the problem, the options with their numbe
 - [Committing writes exactly once](writes.md)
 - [Waiting for admission, and the order of work](admission-waits.md)
 - [Temporary tables](temporary-tables.md)
+- [The Helm chart](helm-chart.md)
 - [Zones and pools](zones.md)
