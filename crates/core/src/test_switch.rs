@@ -40,6 +40,8 @@ pub enum TestSwitch {
     NoValueIndexes,
     /// Scans of any size use split filters, and row groups of any size get indexes on disk.
     ForceValueIndexes,
+    /// No node asks the replica of a split to load a column or a split filter.
+    NoPeerLoads,
     /// No table data and no result is cached.
     NoCaches,
     /// Every query is optimised, and every fragment decoded, from the start.
@@ -79,6 +81,7 @@ const NAMES: &[(&str, TestSwitch)] = &[
     ("no-pruning", TestSwitch::NoPruning),
     ("no-value-indexes", TestSwitch::NoValueIndexes),
     ("force-value-indexes", TestSwitch::ForceValueIndexes),
+    ("no-peer-loads", TestSwitch::NoPeerLoads),
     ("no-caches", TestSwitch::NoCaches),
     ("no-plan-templates", TestSwitch::NoPlanTemplates),
     ("no-query-sharing", TestSwitch::NoQuerySharing),

@@ -165,8 +165,19 @@ impl Executor {
         assignment: Assignment,
         on_loaded: F,
     ) -> impl Future<Output = Result<OutputSummary, AttemptError>> + use<F> {
+        self.run_observed_attempt(assignment, on_loaded, drop::<bool> as fn(bool))
+    }
+
+    /// Like [`Self::run_attempt`]. A scan may read further inputs in its compute phase. It then passes
+    /// `true` to `on_wait`, and `false` once it needs a thread again.
+    pub fn run_observed_attempt<F: FnOnce() + Send, W: Fn(bool) + Send + Sync>(
+        self: &Arc<Self>,
+        assignment: Assignment,
+        on_loaded: F,
+        on_wait: W,
+    ) -> impl Future<Output = Result<OutputSummary, AttemptError>> + use<F, W> {
         let (executor, query) = (Arc::clone(self), self.store.open_query(assignment.query_id));
-        async move { attempt::run_attempt(&executor, &query, &assignment, on_loaded).await }
+        async move { attempt::run_attempt(&executor, &query, &assignment, on_loaded, &on_wait).await }
     }
 
     /// Completes if the spill disk blocks the attempts of a query that [`Self::run_attempt`] has opened.

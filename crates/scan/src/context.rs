@@ -27,6 +27,7 @@ use crate::footer::open_file;
 use crate::fragment_cache::ReuseHistory;
 use crate::int96::declare_zones;
 use crate::memory::wait_for_room;
+use crate::peer_reads::ColumnTransfers;
 use crate::sharing::{SMALL_FILE_BYTES, SharedColumn, SmallFile, WeakMap};
 use crate::split_filters::SplitFilters;
 use crate::value_lookup::BuildBudget;
@@ -42,6 +43,7 @@ pub struct ScanContext {
     pub(crate) cache: ScanCache,
     pub(crate) disk_cache: Option<DiskCache>,
     pub(crate) column_peers: OnceLock<Arc<dyn ColumnPeers>>,
+    pub(crate) column_transfers: ColumnTransfers,
     /// The most unread chunks and vectors that a scan holds, unless they are one row group.
     max_loaded_bytes: AtomicU64,
     small_files: WeakMap<FileKey, SmallFile>,
@@ -70,6 +72,7 @@ impl ScanContext {
             cache,
             disk_cache: None,
             column_peers: OnceLock::new(),
+            column_transfers: ColumnTransfers::default(),
             max_loaded_bytes: MAX_LOADED_BYTES.into(),
             small_files: WeakMap::new(cache_bytes > 0),
             shared_columns: WeakMap::new(cache_bytes > 0),

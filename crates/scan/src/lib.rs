@@ -15,7 +15,8 @@
 //! groups become one segment (`gather`). On disk, they are read from copies in the index's order
 //! (`clustered`).
 //!
-//! Concurrent scans of the same files share the work of both phases (`sharing`).
+//! Concurrent scans of the same files share the work of both phases (`sharing`), and nodes ask each
+//! other for decoded columns (`peer_reads`).
 //!
 //! A consumer takes either the segments, on which it evaluates a [`SegmentFilter`] and
 //! [`SegmentExpression`]s, or record batches of the rows that pass the scan's cheap conditions.
@@ -59,7 +60,7 @@ mod manifest_checks;
 mod memory;
 mod page_stream;
 mod pages;
-mod peer_fill;
+mod peer_reads;
 mod projection;
 mod pruning;
 mod ranges;
@@ -98,7 +99,7 @@ pub use fragment_cache::{
     find_moved_rows, separate_row_sets,
 };
 pub use int96::has_undeclared_zone;
-pub use peer_fill::ColumnPeers;
+pub use peer_reads::{ColumnPeers, PeerRequest, PeerRole};
 pub use ranges::{ColumnRange, declare_ranges, remove_pruning_columns, remove_split_details};
 pub use read_counts::ReadCounter;
 pub use row_mask::RowMask;

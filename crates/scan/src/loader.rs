@@ -24,7 +24,7 @@ use crate::file_schema::FileSchema;
 use crate::footer::open_files;
 use crate::manifest_checks::{check_file_size, check_footer};
 use crate::memory::{Reservation, can_read_ahead};
-use crate::peer_fill::load_peer_columns;
+use crate::peer_reads::load_peer_columns;
 use crate::projection::{ProjectedColumn, Projection};
 use crate::pruning::{has_only_ordered_casts, prune_row_groups};
 use crate::ranges::{ColumnRange, list_column_ranges};
@@ -217,6 +217,8 @@ pub(crate) struct Loader {
     pub(crate) splits: Arc<[Split]>,
     pub(crate) read_counter: Option<ReadCounter>,
     pub(crate) sort_bound: Option<Arc<SortBound>>,
+    /// Whether the replica of a split may be asked to load it.
+    can_delegate: bool,
     opened_split_count: usize,
     /// How many splits to open at once. It is lower if their footers are large.
     round_split_count: usize,
@@ -235,12 +237,18 @@ impl Loader {
             splits,
             read_counter: None,
             sort_bound: None,
+            can_delegate: true,
             opened_split_count: 0,
             round_split_count: MAX_CONCURRENT_REQUESTS,
             selected,
             loaded,
             loaded_bytes: 0,
         }
+    }
+
+    /// For a load on behalf of another node. Nodes that disagree on the replica must not ask each other.
+    pub(crate) fn without_delegation(self) -> Self {
+        Self { can_delegate: false, ..self }
     }
 
     /// Returns a loader that has loaded nothing, with the same counter.
@@ -339,7 +347,8 @@ impl Loader {
             let derived = context.derivations.predict_columns(self.scan.get_signatures());
             disk_cache.load_columns(context, &mut row_groups, &derived).await;
         }
-        load_peer_columns(context, &self.splits, &mut row_groups).await;
+        let delegated_spec = self.can_delegate.then_some(&*self.scan.spec);
+        load_peer_columns(context, delegated_spec, &self.splits, &mut row_groups).await;
         self.loaded.extend(load_chunks(context, &self.splits, row_groups).await?);
         // Vectors from the disk have replaced chunks of another size.
         self.loaded_bytes = self.loaded.iter().map(|it| it.row_group.get_loaded_bytes()).sum();

@@ -1,28 +1,37 @@
 //! The file level of value indexes: a Bloom filter of a column in a split, at the node that plans.
 //!
 //! A lookup of an unsorted key, such as an order's number, would otherwise make a task of every file, and
-//! so involve every node. A node that keeps planning such lookups reads that column in the background.
-//! It stops if the filters do not exclude most splits, as with a tenant's ID.
+//! so involve every node. A node that keeps planning such lookups gets the filters in the background: those of large
+//! files from their replicas, and the others by reading the column. It stops if the filters do not exclude most splits, as with a tenant's ID.
 
 use std::cmp::Reverse;
+use std::iter::zip;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock, Weak, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use datafusion::common::{DataFusionError, Result};
-use futures::TryStreamExt;
+use bytes::Bytes;
 use futures::executor::block_on;
+use futures::future::join_all;
+use futures::{Stream, TryStreamExt};
 use parking_lot::Mutex;
 use parquet::bloom_filter::Sbbf;
 use quick_cache::sync::Cache;
-use shoal_core::TestSwitch;
+use shoal_core::{Result, TestSwitch, WorkloadClass};
+use tokio::sync::OnceCell;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cache::compute_hash;
 use crate::key_history::KeyHistory;
+use crate::loader::{Loader, SharedScan};
+use crate::peer_reads::ColumnSource;
+use crate::sharing::WeakMap;
+use crate::stream::{create_segment_stream, yield_once};
 use crate::value_lookup::ValueCondition;
-use crate::{ScanContext, Split, TableScanExec, get_field_id};
+use crate::{
+    PeerRequest, PeerRole, ScanContext, ScanSpec, Segment, Split, TableScanExec, get_field_id,
+};
 
 /// A smaller scan has few tasks, or cheap ones.
 const MIN_SPLIT_COUNT: usize = 8;
@@ -76,6 +85,8 @@ pub(crate) struct SplitFilters {
     /// The results of [`Self::derive_build_key`] for the filters that were built.
     builds: KeyHistory,
     created_at: Instant,
+    /// The filters that are being built as the replica of their splits.
+    served: WeakMap<u128, OnceCell<SplitFilter>>,
     /// Its thread starts with the first batch, and ends when this is dropped.
     batches: OnceLock<mpsc::Sender<Batch>>,
 }
@@ -86,6 +97,7 @@ impl Default for SplitFilters {
             columns: Cache::new(MAX_COLUMN_COUNT),
             builds: KeyHistory::default(),
             created_at: Instant::now(),
+            served: WeakMap::new(true),
             batches: OnceLock::new(),
         }
     }
@@ -129,8 +141,7 @@ impl TableScanExec {
         context: &Arc<ScanContext>,
         condition: &ValueCondition,
     ) -> Option<Vec<Split>> {
-        let column =
-            compute_hash((&self.get_spec().table_name, self.hash_column(condition.column_index)));
+        let (column, field_id) = identify_column(self.get_spec(), condition.column_index);
         let create_state = || Ok::<_, ()>(Arc::default());
         let shared_state =
             context.split_filters.columns.get_or_insert_with(&column, create_state).ok()?;
@@ -144,12 +155,10 @@ impl TableScanExec {
         drop(state);
 
         let hashes = Vec::from_iter(condition.get_keys().iter().map(|&key| hash_key(key)));
-        let field_id = get_field_id(self.get_spec().schema.field(condition.column_index));
         let filters = &context.split_filters;
         let (mut remaining, mut missing, mut check_count) = (Vec::new(), Vec::new(), 0);
         for split in self.get_splits() {
-            let constant = split.constants.iter().find(|(id, _)| Some(*id) == field_id);
-            let key = compute_hash((column, context.get_file_key(split), &split.range, constant));
+            let key = derive_filter_key(context, (column, field_id), split);
             match context.cache.get_split_filter(key) {
                 Some(Some(filter)) if !filter.check_hashes(&hashes).has_true() => {
                     check_count += 1;
@@ -193,6 +202,21 @@ impl TableScanExec {
     }
 }
 
+/// Returns a hash of a column of a table, and its field ID.
+fn identify_column(spec: &ScanSpec, column_index: usize) -> (u128, Option<i32>) {
+    let field = spec.schema.field(column_index);
+    (compute_hash((&spec.table_name, spec.hash_column(field))), get_field_id(field))
+}
+
+fn derive_filter_key(
+    context: &ScanContext,
+    (column, field_id): (u128, Option<i32>),
+    split: &Split,
+) -> u128 {
+    let constant = split.constants.iter().find(|(id, _)| Some(*id) == field_id);
+    compute_hash((column, context.get_file_key(split), &split.range, constant))
+}
+
 fn divide_into_batches<'a>(
     mut splits: &'a [(&'a Split, u128)],
 ) -> impl Iterator<Item = &'a [(&'a Split, u128)]> {
@@ -223,17 +247,7 @@ fn start_builder(context: &ScanContext) -> mpsc::Sender<Batch> {
                 return;
             };
             reader.set_load_limit(context.get_load_limit() / 2);
-            let filters = block_on(build_filters(&reader, &batch.scan)).unwrap_or_else(|error| {
-                tracing::debug!(%error, "the filters of some splits were not built");
-                vec![None; batch.keys.len()]
-            });
-            for (key, filter) in batch.keys.into_iter().zip(filters) {
-                context.cache.insert_split_filter(key, filter);
-                context
-                    .split_filters
-                    .builds
-                    .record_key(context.split_filters.derive_build_key(key));
-            }
+            block_on(load_batch(&context, &reader, &batch));
             drop(context);
             batch.state.lock().pending_batch_count -= 1;
             thread::sleep(started_at.elapsed());
@@ -244,26 +258,103 @@ fn start_builder(context: &ScanContext) -> mpsc::Sender<Batch> {
     sender
 }
 
-/// Returns a filter for each split of `scan`, which has one column and no predicate.
+/// Caches the filters of `batch`. It builds those that no replica returns, through `reader`.
+async fn load_batch(context: &ScanContext, reader: &Arc<ScanContext>, batch: &Batch) {
+    let insert_filter = |key, filter| {
+        context.cache.insert_split_filter(key, filter);
+        context.split_filters.builds.record_key(context.split_filters.derive_build_key(key));
+    };
+    let entries = || zip(batch.scan.get_splits(), batch.keys.iter().copied());
+    let fetches = entries().map(|(split, key)| async move {
+        match context.cache.get_split_filter(key) {
+            // It was built for another node meanwhile.
+            Some(filter) => Some(filter),
+            None => fetch_filter(context, batch.scan.get_spec(), split, key).await.map(Some),
+        }
+    });
+    let (mut splits, mut keys) = (Vec::new(), Vec::new());
+    for ((split, key), filter) in zip(entries(), join_all(fetches).await) {
+        match filter {
+            Some(filter) => insert_filter(key, filter),
+            None => {
+                splits.push(split.clone());
+                keys.push(key);
+            }
+        }
+    }
+    let segments = batch.scan.with_splits(splits.clone()).read_segments(reader.clone());
+    let filters = build_filters(&splits, segments).await.unwrap_or_else(|error| {
+        tracing::debug!(%error, "the filters of some splits were not built");
+        vec![None; keys.len()]
+    });
+    zip(keys, filters).for_each(|(key, filter)| insert_filter(key, filter));
+}
+
+async fn fetch_filter(
+    context: &ScanContext,
+    spec: &ScanSpec,
+    split: &Split,
+    key: u128,
+) -> Option<Arc<Sbbf>> {
+    let role = PeerRole::Replica(WorkloadClass::Analyst);
+    let source = ColumnSource::new(spec, spec.schema.fields().first()?, split)?;
+    let request = PeerRequest::encode_for_filter(key, source);
+    let response = context.find_peers(role)?.send_request(role, split.get_locality_key(), request);
+    let filter = Sbbf::new(&response.await?);
+    (filter.num_blocks() > 0).then(|| Arc::new(filter))
+}
+
+pub(crate) fn encode_filter(filter: SplitFilter) -> Bytes {
+    let mut encoded = Vec::new();
+    if let Some(filter) = filter {
+        filter.write_bitset(&mut encoded).expect("writing to memory succeeds");
+    }
+    encoded.into()
+}
+
+/// Returns the encoded filter of `source`, unless that has another `key` on this node. The column
+/// enters the caches, since this node runs the split's tasks.
+pub(crate) async fn serve_filter(
+    context: &Arc<ScanContext>,
+    key: u128,
+    ColumnSource { spec, split }: ColumnSource,
+) -> Result<Bytes> {
+    if spec.schema.fields().len() != 1
+        || derive_filter_key(context, identify_column(&spec, 0), &split) != key
+    {
+        return Ok(Bytes::new());
+    }
+    let build_filter = || async {
+        let (scan, splits) = (SharedScan::new(Arc::new(spec), None), vec![split]);
+        let loader = Loader::new(Arc::new(scan), splits.clone()).without_delegation();
+        let segments = create_segment_stream(context.clone(), loader);
+        let filter = build_filters(&splits, segments).await?.pop().flatten();
+        context.cache.insert_split_filter(key, filter.clone());
+        Ok(filter)
+    };
+    let filter = context.split_filters.served.get_or_create(key);
+    filter.get_or_try_init(build_filter).await.cloned().map(encode_filter)
+}
+
+/// Returns a filter for each of `splits`, from `segments` of one column and of all their stored rows.
 async fn build_filters(
-    reader: &Arc<ScanContext>,
-    scan: &TableScanExec,
+    splits: &[Split],
+    segments: impl Stream<Item = Result<Segment>>,
 ) -> Result<Vec<SplitFilter>> {
     let create_filter = |split: &Split| {
         Sbbf::new_with_ndv_fpp(split.row_count.max(1), MAX_FALSE_POSITIVE_RATE).ok()
     };
-    let mut filters = Vec::from_iter(scan.get_splits().iter().map(create_filter));
-    let mut segments = pin!(
-        scan.read_segments(reader.clone()).map_err(|error| DataFusionError::External(error.into()))
-    );
+    let (mut filters, mut segments) =
+        (Vec::from_iter(splits.iter().map(create_filter)), pin!(segments));
     while let Some(segment) = segments.try_next().await? {
         let filter = &mut filters[segment.list_origins()[0].split_index];
-        match (filter.as_mut(), segment.get_column(0)?.list_search_keys()) {
+        match (filter.as_mut(), segment.get_column(0).ok().and_then(|it| it.list_search_keys())) {
             (Some(filter), Some(keys)) => {
                 keys.into_iter().for_each(|key| filter.insert_hash(hash_key(key)))
             }
             _ => *filter = None,
         }
+        yield_once().await;
     }
     filters
         .iter_mut()

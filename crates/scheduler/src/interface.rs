@@ -70,6 +70,8 @@ pub enum Event {
     },
     /// An attempt has its inputs and now needs a compute thread.
     AttemptLoaded(AttemptId),
+    /// A scan attempt that had its first inputs started (`true`) or stopped waiting for further ones.
+    AttemptWaiting(AttemptId, bool),
     /// An attempt makes no progress, because this node's spill disk does not respond.
     AttemptBlocked(AttemptId),
     /// An attempt ended.

@@ -200,6 +200,11 @@ impl Scheduler {
         self.context.peers.find_cache_source(locality_key)
     }
 
+    /// Returns the peer in this zone that loads the data of `locality_key` for this node, if any.
+    pub fn find_loading_replica(&self, locality_key: u64) -> Option<NodeId> {
+        self.context.peers.find_loading_replica(locality_key)
+    }
+
     /// Returns whether `node_id` is a member that is not known to be slow, silent or draining.
     pub fn is_eligible(&self, node_id: NodeId) -> bool {
         self.context.peers.is_eligible(node_id)
@@ -385,6 +390,9 @@ impl Scheduler {
             Event::AttemptLoaded(attempt_id) => {
                 self.warmer.handle_attempt_loaded(context.now, attempt_id);
                 self.worker.handle_attempt_loaded(attempt_id)
+            }
+            Event::AttemptWaiting(attempt_id, is_waiting) => {
+                self.worker.handle_attempt_waiting(attempt_id, is_waiting)
             }
             Event::AttemptBlocked(attempt_id) => self.worker.handle_attempt_blocked(attempt_id),
             Event::AttemptFinished(attempt_id, result) => {

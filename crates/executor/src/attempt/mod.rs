@@ -57,6 +57,7 @@ pub(crate) async fn run_attempt(
     query: &QueryEntry,
     assignment: &Assignment,
     on_loaded: impl FnOnce() + Send,
+    on_wait: &(dyn Fn(bool) + Sync),
 ) -> Result<OutputSummary, AttemptError> {
     let (account, &Assignment { priority, user, .. }) = (&query.memory.account, assignment);
     let share = query.share.get_or_init(|| {
@@ -64,7 +65,7 @@ pub(crate) async fn run_attempt(
         executor.pool.create_share(Arc::clone(account), priority, user)
     });
     let input_reservation = create_reservation("a shuffled input", &query.memory.operators);
-    let attempt = Attempt { executor, query, share, assignment, input_reservation };
+    let attempt = Attempt { executor, query, share, assignment, on_wait, input_reservation };
     tokio::select! {
         biased;
         cause = wait_for_stop(account) => Err(cause.into()),
@@ -86,6 +87,7 @@ struct Attempt<'a> {
     query: &'a QueryEntry,
     share: &'a Arc<QueryShare>,
     assignment: &'a Assignment,
+    on_wait: &'a (dyn Fn(bool) + Sync),
     /// Covers the partitioned inputs, unless they are streamed.
     input_reservation: MemoryReservation,
 }
@@ -144,7 +146,7 @@ impl Attempt<'_> {
         is_alone: bool,
         on_loaded: impl FnOnce(),
     ) -> Result<OutputSummary> {
-        let Self { executor, query, share, assignment, input_reservation } = self;
+        let Self { executor, query, share, assignment, on_wait, input_reservation } = self;
         let stage_key = (assignment.stage, assignment.fingerprint);
         let shared = query.open_stage(stage_key);
         let stage = shared.get_or_try_init(|| self.decode_stage()).await?;
@@ -204,7 +206,10 @@ impl Attempt<'_> {
         #[cfg(feature = "stragglers")]
         let compute = crate::attempt::stragglers::inject_straggler(assignment.attempt_id, compute);
         let compute = record_task_cpu_time(assignment, attempts.clone().run_attempt(compute));
-        let (outcome, compute_time) = executor.pool.run_job(Arc::clone(share), compute).await;
+        let is_scan = !assignment.descriptors.is_empty();
+        let report_wait = |is_waiting| is_scan.then(|| on_wait(is_waiting)).unwrap_or_default();
+        let job = executor.pool.run_observed_job(Arc::clone(share), compute, report_wait);
+        let (outcome, compute_time) = job.await;
         let written = outcome
             .unwrap_or_else(|panic| Err(describe_panic(&*panic)))
             // The template would repeat the error of a shared build or a lost input to every retry.

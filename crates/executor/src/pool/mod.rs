@@ -17,9 +17,12 @@ pub(crate) mod thread_priority;
 pub(crate) mod yielding;
 
 use std::cell::RefCell;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender};
+use std::task::Context;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -43,6 +46,8 @@ const OVERRUN_TIME: Duration = Duration::from_millis(2);
 const MAX_ANALYST_EXCESS_COUNT: usize = 32;
 /// A cancelled job loses its slot if its slice lasts this long: it may be blocked for good.
 const ABANDONMENT_TIME: Duration = Duration::from_secs(1);
+/// The scheduler takes a load of this length to wait for the network.
+const WAIT_SAMPLING_INTERVAL: Duration = Duration::from_millis(8);
 /// The compute time on one node from which a query counts as long.
 pub(crate) const LONG_QUERY_TIME: Duration = Duration::from_millis(250);
 /// Plans and expressions are evaluated recursively. Untouched stack pages cost no memory.
@@ -187,9 +192,48 @@ impl ComputePool {
         future: impl Future<Output = T> + Send + 'static,
     ) -> (T, Duration) {
         let job = self.shared.state.lock().queue.create_job(query);
-        let _cancel_on_drop = CancelOnDrop(Arc::clone(&job));
-        let shared = Arc::clone(&self.shared);
+        self.poll_job(job, future).await
+    }
+
+    /// Like [`Self::run_job`]. It passes `true` to `on_wait` soon after `future` has started to wait for
+    /// something other than a slot, and then `false` once it is woken.
+    pub(crate) async fn run_observed_job<T: Send + 'static>(
+        &self,
+        query: Arc<QueryShare>,
+        future: impl Future<Output = T> + Send + 'static,
+        mut on_wait: impl FnMut(bool),
+    ) -> (T, Duration) {
+        let job = self.shared.state.lock().queue.create_job(query);
+        let (mut output, mut is_waiting) = (pin!(self.poll_job(Arc::clone(&job), future)), false);
+        loop {
+            if let Ok(output) = tokio::time::timeout(WAIT_SAMPLING_INTERVAL, &mut output).await {
+                return output;
+            } else if job.is_waiting.load(Relaxed) != is_waiting {
+                is_waiting = !is_waiting;
+                on_wait(is_waiting);
+            }
+        }
+    }
+
+    async fn poll_job<T: Send + 'static>(
+        &self,
+        job: Arc<Job>,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> (T, Duration) {
+        let cancel_on_drop = CancelOnDrop(Arc::clone(&job));
+        let (shared, polled_job) = (Arc::clone(&self.shared), Arc::clone(&cancel_on_drop.0));
+        let observed = async move {
+            let mut future = pin!(future);
+            // A future that is woken during its poll is scheduled after it.
+            let poll_future = |context: &mut Context<'_>| {
+                let poll = future.as_mut().poll(context);
+                polled_job.is_waiting.store(poll.is_pending(), Relaxed);
+                poll
+            };
+            (poll_fn(poll_future).await, get_compute_time())
+        };
         let schedule = move |runnable, info: ScheduleInfo| {
+            job.is_waiting.store(false, Relaxed);
             let mut state = shared.state.lock();
             if !state.is_closed {
                 state.queue.push(Arc::clone(&job), Work::Poll(runnable));
@@ -201,7 +245,7 @@ impl ComputePool {
         };
         let (runnable, task) = async_task::Builder::new()
             .propagate_panic(true)
-            .spawn(|()| async { (future.await, get_compute_time()) }, WithInfo(schedule));
+            .spawn(|()| observed, WithInfo(schedule));
         runnable.schedule();
         task.await
     }
@@ -413,6 +457,26 @@ mod tests {
         let panicking = pool.run_job(share.clone(), async { panic!("expected by the test") });
         assert!(std::panic::AssertUnwindSafe(panicking).catch_unwind().await.is_err());
         assert_eq!(pool.run_job(share, async { 7 }).await.0, 7);
+    }
+
+    #[tokio::test]
+    async fn job_is_reported_as_waiting_only_while_it_is_not_runnable() {
+        let (pool, (sender, receiver)) = (ComputePool::start(1).unwrap(), oneshot::channel());
+        let ((finish, finished), mut sender) = (mpsc::channel(), Some(sender));
+        let job = async move {
+            receiver.await.unwrap();
+            finished.recv().unwrap()
+        };
+        let mut reports = Vec::new();
+        let record_report = |is_waiting| {
+            reports.push(is_waiting);
+            match sender.take() {
+                Some(sender) => sender.send(()).unwrap(),
+                None => finish.send(()).unwrap(),
+            }
+        };
+        pool.run_observed_job(create_share(&pool, Dashboard), job, record_report).await;
+        assert_eq!(reports, [true, false]);
     }
 
     /// Runs `blocker` on the only slot, and a job of each class before it has returned. Then it

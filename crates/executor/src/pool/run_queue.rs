@@ -71,6 +71,8 @@ pub(crate) struct Job {
     sequence: u64,
     pub(crate) compute_nanos: AtomicU64,
     pub(crate) is_cancelled: AtomicBool,
+    /// Whether its future is pending, and has not been woken since.
+    pub(crate) is_waiting: AtomicBool,
     pub(crate) step_sizes: StepSizes,
 }
 
@@ -142,8 +144,9 @@ impl<T> RunQueue<T> {
 
     pub(crate) fn create_job(&mut self, query: Arc<QueryShare>) -> Arc<Job> {
         self.job_count += 1;
-        let (compute_nanos, is_cancelled, step_sizes) = Default::default();
-        Arc::new(Job { query, sequence: self.job_count, compute_nanos, is_cancelled, step_sizes })
+        let (compute_nanos, is_cancelled, is_waiting, step_sizes) = Default::default();
+        let sequence = self.job_count;
+        Arc::new(Job { query, sequence, compute_nanos, is_cancelled, is_waiting, step_sizes })
     }
 
     pub(crate) fn is_empty(&self) -> bool {

@@ -560,7 +560,11 @@ fn run_attempt(
         let control = control.clone();
         move || control.send_event(Event::AttemptLoaded(attempt_id))
     };
-    let attempt = executor.run_attempt(assignment, report_loaded);
+    let report_wait = {
+        let control = control.clone();
+        move |is_waiting| control.send_event(Event::AttemptWaiting(attempt_id, is_waiting))
+    };
+    let attempt = executor.run_observed_attempt(assignment, report_loaded, report_wait);
     let (stall, executor) = (executor.wait_for_disk_stall(query_id), Arc::clone(executor));
     async move {
         let report_stall = async {

@@ -23,6 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::control::report_shutdown;
 use crate::membership::other_versions::OtherVersions;
+use crate::peers::columns;
 use crate::peers::damaged_files::receive_epochs;
 use crate::submission::service::NodeService;
 
@@ -133,7 +134,10 @@ impl RequestRouter {
                 upgrade_target(&self.service)?.serve_catalog_request(&body).await
             }
             RequestKind::TableLookup => upgrade_target(&self.catalog)?.serve_lookup(&body).await,
-            RequestKind::Column => Ok(upgrade_target(&self.scan)?.serve_column(&body)),
+            RequestKind::Column => {
+                let executor = upgrade_target(&self.executor)?;
+                columns::serve_request(&executor, upgrade_target(&self.scan)?, &body).await
+            }
             RequestKind::DamagedFiles => receive_epochs(&*upgrade_target(&self.scan)?, &body),
             RequestKind::Sharing => {
                 upgrade_target(&self.service)?.sharing.serve_request(&body).await

@@ -9,6 +9,7 @@ mod fixture;
 mod legacy_lists;
 mod loading;
 mod memory;
+mod peer_reads;
 mod pruning;
 mod schema_evolution;
 mod serialisation;

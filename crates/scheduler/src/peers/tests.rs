@@ -147,3 +147,18 @@ fn new_node_fills_from_its_zone_and_a_successor_from_another() {
     assert_eq!(list_source_zones(&peers).len(), 3);
     assert!(!peers.has_cache_sources(now + Duration::from_secs(60)));
 }
+
+#[test]
+fn nodes_of_a_zone_load_through_its_eligible_primary_replica() {
+    let mut peers = create_peers(24, 3);
+    let list_replicas =
+        |peers: &Peers| Vec::from_iter((0..800).map(|key| peers.find_loading_replica(key)));
+    let replicas = list_replicas(&peers);
+    assert!(replicas.iter().flatten().all(|id| id.0 % 3 == 1 && id.0 != 1));
+    assert!((60..140).contains(&replicas.iter().filter(|it| it.is_none()).count()));
+    assert!(replicas.contains(&Some(NodeId(4))));
+    peers.exclude(NodeId(4), get_start_time());
+    assert!(!list_replicas(&peers).contains(&Some(NodeId(4))));
+    // Both nodes are replicas of every task.
+    assert!(list_replicas(&create_peers(2, 1)).iter().all(Option::is_none));
+}

@@ -219,6 +219,7 @@ impl Worker {
             served_time: Duration::ZERO,
             is_scan: !descriptors.is_empty(),
             loading_since: Some(context.now),
+            is_waiting: false,
             is_blocked: false,
             renewed_at: context.now,
         };
@@ -257,7 +258,7 @@ impl Worker {
             .record_occupancy(now, busy_share, elapsed)
             as f32;
         let mut runnable: Vec<_> = (self.attempts.iter())
-            .filter(|(_, it)| it.loading_since.is_none())
+            .filter(|(_, it)| it.loading_since.is_none() && !it.is_waiting)
             .filter(|(_, it)| !it.is_long(now, WorkloadClass::Dashboard))
             .map(|(&attempt_id, attempt)| (self.compute_rank(attempt.query_id), attempt_id))
             .filter(|(rank, _)| rank.class == WorkloadClass::Dashboard)
@@ -277,6 +278,11 @@ impl Worker {
 
     pub(crate) fn handle_attempt_loaded(&mut self, attempt_id: AttemptId) {
         self.attempts.entry(attempt_id).and_modify(|attempt| attempt.loading_since = None);
+    }
+
+    pub(crate) fn handle_attempt_waiting(&mut self, attempt_id: AttemptId, is_waiting: bool) {
+        self.attempts.entry(attempt_id).and_modify(|attempt| attempt.is_waiting = is_waiting);
+        self.has_changed = true;
     }
 
     pub(crate) fn handle_attempt_blocked(&mut self, attempt_id: AttemptId) {

@@ -48,6 +48,8 @@ pub(super) struct Attempt {
     pub(super) is_scan: bool,
     /// `None` once the inputs are loaded.
     pub(super) loading_since: Option<Instant>,
+    /// Whether it reads further inputs after those, and so needs no thread.
+    pub(super) is_waiting: bool,
     pub(super) is_blocked: bool,
     pub(super) renewed_at: Instant,
 }
@@ -68,9 +70,9 @@ impl Attempt {
     /// Returns the threads that it occupies. One that loads has a share of a thread's slots for that.
     pub(super) fn count_busy_threads(&self) -> f64 {
         match self.loading_since {
-            None => 1.0,
-            Some(_) if self.is_scan => 1.0 / f64::from(MAX_ATTEMPTS_PER_THREAD),
-            Some(_) => 1.0 / f64::from(MAX_FETCHES_PER_THREAD),
+            None if !self.is_waiting => 1.0,
+            _ if self.is_scan => 1.0 / f64::from(MAX_ATTEMPTS_PER_THREAD),
+            _ => 1.0 / f64::from(MAX_FETCHES_PER_THREAD),
         }
     }
 
@@ -86,7 +88,8 @@ impl Attempt {
         Occupancy {
             rank,
             batch_count: 1,
-            needs_thread: self.loading_since.is_none_or(|time| now < time + IO_WAIT_THRESHOLD),
+            needs_thread: !self.is_waiting
+                && self.loading_since.is_none_or(|time| now < time + IO_WAIT_THRESHOLD),
             is_fetching: self.loading_since.is_some() && !self.is_scan,
             is_long: self.is_long(now, rank.class),
             remaining_time: total_time.saturating_sub(served_time),

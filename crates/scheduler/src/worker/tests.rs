@@ -170,6 +170,19 @@ fn batches_that_only_wait_keep_later_dashboards_from_being_claimed() {
 }
 
 #[test]
+fn batches_that_wait_for_further_reads_leave_their_threads_to_later_dashboards() {
+    let mut fixture = Fixture::new();
+    fixture.estimated_time = Duration::from_millis(400);
+    fixture.offer_query(1, WorkloadClass::Dashboard, 1);
+    for &(_, attempt_id) in &fixture.running {
+        fixture.worker.handle_attempt_loaded(attempt_id);
+        fixture.worker.handle_attempt_waiting(attempt_id, true);
+    }
+    fixture.offer_query(2, WorkloadClass::Dashboard, 1);
+    assert_eq!(fixture.running.last().unwrap().0, QueryId(2));
+}
+
+#[test]
 fn small_query_of_an_analyst_is_claimed_at_once() {
     let mut fixture = Fixture::new();
     (1..=20).for_each(|id| fixture.offer_query(id, WorkloadClass::Analyst, id));
