@@ -159,33 +159,31 @@ pub(crate) struct ColumnCollector {
     vectors: Vec<PackedVector>,
     row_count: usize,
     memory_bytes: usize,
-    /// It stays set if the limit rises again.
-    has_exceeded_limit: bool,
 }
 
 impl ColumnCollector {
-    /// Abandons the column if `total_bytes`, which all columns of a row group share, would exceed
-    /// `limit_bytes`.
+    /// Returns the size of the retained vectors. It abandons the column if that would exceed
+    /// `limit_bytes`, or if an earlier segment is missing.
     pub(crate) fn add_vector(
         &mut self,
+        segment_index: usize,
         vector: &Vector,
-        total_bytes: &mut usize,
         limit_bytes: usize,
-    ) {
-        // A column that lacks a segment is never complete.
-        if self.has_exceeded_limit || limit_bytes == 0 {
-            return;
+    ) -> usize {
+        if segment_index == self.vectors.len() && limit_bytes > 0 {
+            let vector = PackedVector::pack(vector);
+            self.memory_bytes += vector.measure_unshared_bytes(self.vectors.last());
+            self.row_count += vector.get_row_count();
+            self.vectors.push(vector);
         }
-        let vector = PackedVector::pack(vector);
-        let vector_bytes = vector.measure_unshared_bytes(self.vectors.last());
-        self.memory_bytes += vector_bytes;
-        self.row_count += vector.get_row_count();
-        self.vectors.push(vector);
-        *total_bytes += vector_bytes;
-        if *total_bytes > limit_bytes {
-            *total_bytes -= self.memory_bytes;
-            *self = Self { has_exceeded_limit: true, ..Self::default() };
+        if self.memory_bytes > limit_bytes || segment_index >= self.vectors.len() {
+            *self = Self::default();
         }
+        self.memory_bytes
+    }
+
+    pub(crate) fn get_vector(&self, segment_index: usize) -> Option<&PackedVector> {
+        self.vectors.get(segment_index)
     }
 
     /// Returns the column if the retained vectors have all of its `row_count` rows.

@@ -18,6 +18,7 @@ use shoal_storage::Storage;
 
 use crate::cache::{ColumnKey, FileKey, ScanCache};
 use crate::damaged_files::DamagedFiles;
+use crate::decoder::SharedDecoder;
 use crate::deletes::SharedDeletes;
 use crate::derived::DerivationHistory;
 use crate::disk_cache::DiskCache;
@@ -48,6 +49,7 @@ pub struct ScanContext {
     max_loaded_bytes: AtomicU64,
     small_files: WeakMap<FileKey, SmallFile>,
     pub(crate) shared_columns: WeakMap<ColumnKey, SharedColumn>,
+    pub(crate) shared_decoders: WeakMap<ColumnKey, SharedDecoder>,
     pub(crate) shared_deletes: WeakMap<u128, SharedDeletes>,
     pub(crate) damaged_files: Arc<DamagedFiles>,
     /// A random number that distinguishes this process from earlier users of its disk cache.
@@ -76,6 +78,7 @@ impl ScanContext {
             max_loaded_bytes: MAX_LOADED_BYTES.into(),
             small_files: WeakMap::new(cache_bytes > 0),
             shared_columns: WeakMap::new(cache_bytes > 0),
+            shared_decoders: WeakMap::new(cache_bytes > 0),
             shared_deletes: WeakMap::new(true),
             damaged_files: Arc::default(),
             instance_id: RandomState::new().hash_one(()),
@@ -272,6 +275,8 @@ pub(crate) struct Counters {
     pub(crate) skipped_splits: Counter,
     /// Indexes and copies of columns in their order that were written to the disk.
     pub(crate) clustered_copies: Counter,
+    /// Segments of stored columns that were decoded.
+    pub(crate) decoded_vectors: Counter,
     /// Segments of derived columns that were computed.
     pub(crate) derived_vectors: Counter,
     pub(crate) disk_read_bytes: Counter,
@@ -306,6 +311,7 @@ impl Counters {
             index_builds: counter!("shoal_scan_value_index_builds_total"),
             skipped_splits: counter!("shoal_scan_skipped_splits_total"),
             clustered_copies: counter!("shoal_scan_clustered_copies_total"),
+            decoded_vectors: counter!("shoal_scan_decoded_vectors_total"),
             derived_vectors: counter!("shoal_scan_derived_vectors_total"),
             disk_read_bytes: counter!("shoal_scan_disk_read_bytes_total"),
             deleted_rows: counter!("shoal_scan_deleted_rows_total"),

@@ -7,10 +7,12 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, BooleanArray};
 use arrow::error::ArrowError;
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowSelector};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::RowGroupMetaData;
 use shoal_vector::{CodedVector, Codes, PackedVector, Selection, Values, Vector};
+use tokio::sync::Notify;
 
 use crate::cache::{CachedVectors, ColumnCollector};
 use crate::conversion::Converter;
@@ -46,8 +48,8 @@ pub(crate) struct RowGroupDecoder {
     pub(crate) segment_index: usize,
     /// The positions in the file of the rows that remain.
     positions: Range<u64>,
-    /// The size of the vectors in all collectors.
-    retained_bytes: usize,
+    /// The size of the vectors in each column's collector.
+    retained_bytes: Vec<usize>,
     /// The results of the row filter so far.
     live_rows: Vec<LiveRows>,
     derived: Arc<DerivedColumns>,
@@ -55,11 +57,48 @@ pub(crate) struct RowGroupDecoder {
 
 enum ColumnReader {
     Cached(CachedVectors),
-    Decoding(ColumnDecoder),
+    Decoding(Arc<SharedDecoder>),
+}
+
+/// Decodes a column once for all scans that are reading it: the first to need a segment decodes that.
+#[derive(Default)]
+pub(crate) struct SharedDecoder {
+    decoder: Mutex<ColumnDecoder>,
+    unlocked: Notify,
+}
+
+impl SharedDecoder {
+    /// Returns `None` while another thread is using the decoder.
+    fn try_use_decoder<T>(&self, operation: impl FnOnce(&mut ColumnDecoder) -> T) -> Option<T> {
+        struct NotifyOnDrop<'a>(&'a Notify);
+        impl Drop for NotifyOnDrop<'_> {
+            fn drop(&mut self) {
+                self.0.notify_waiters();
+            }
+        }
+        let decoder = self.decoder.try_lock()?;
+        // They are dropped in the reverse order, also by a panic.
+        let _notification = NotifyOnDrop(&self.unlocked);
+        let mut decoder = decoder;
+        Some(operation(&mut decoder))
+    }
+
+    /// It holds no thread meanwhile, and no place in a queue that a more urgent scan would wait behind.
+    async fn wait_until_unlocked(&self) {
+        let unlocked = self.unlocked.notified();
+        if self.decoder.is_locked() {
+            unlocked.await;
+        }
+    }
 }
 
 #[derive(Default)]
 struct ColumnDecoder {
+    /// The index of the segment that the readers return next, once they are open.
+    segment_index: Option<usize>,
+    has_failed: bool,
+    /// Set once `collector` has had all segments.
+    column: Option<CachedVectors>,
     /// `None` once it has declined the column.
     direct_reader: Option<Box<dyn DirectReader>>,
     /// Opened when the direct reader declines a column that the file stores.
@@ -105,13 +144,18 @@ impl RowGroupDecoder {
                 return ColumnReader::Cached(cached);
             }
             context.counters.column_misses.increment(1);
-            let direct_reader = open_direct_reader(&loaded, column, segment_row_count);
-            ColumnReader::Decoding(ColumnDecoder { direct_reader, ..Default::default() })
+            // Selected pages and streams belong to this scan.
+            let is_shared = row_group.pages.is_none()
+                && streams.is_empty()
+                && !column.column_indices.is_empty();
+            ColumnReader::Decoding(match is_shared {
+                true => context.shared_decoders.get_or_create(row_group.get_column_key(column)),
+                false => Arc::default(),
+            })
         };
         let readers =
             cached_columns.into_iter().zip(&row_group.projection.columns).map(open_reader);
-        let readers = run_decoder(&split.url, || Ok(readers.collect()))
-            .inspect_err(|error| context.abandon_if_corrupt(split, error))?;
+        let readers = Vec::from_iter(readers);
         let segments = row_group.pages.as_ref().map_or(0..usize::MAX, |it| it.segments.clone());
         let get_position = |segment_index: usize| {
             let row_index = (segment_index.saturating_mul(segment_row_count) as u64)
@@ -131,12 +175,12 @@ impl RowGroupDecoder {
             positions: get_position(segments.start)..get_position(segments.end),
             segment_count,
             derived: Arc::new(derived),
+            retained_bytes: vec![0; readers.len()],
             loaded,
             readers,
             streams,
             segment_row_count,
             segment_index: segments.start,
-            retained_bytes: 0,
             live_rows: Vec::new(),
         })
     }
@@ -145,7 +189,8 @@ impl RowGroupDecoder {
         self.positions.is_empty()
     }
 
-    /// Reads the next segment of a decoder that is not finished. It waits only for streamed chunks.
+    /// Reads the next segment of a decoder that is not finished. It waits only for streamed chunks, and
+    /// for segments that other threads are decoding.
     pub(crate) async fn read_segment(
         &mut self,
         context: &ScanContext,
@@ -158,26 +203,30 @@ impl RowGroupDecoder {
                 try_join_all(self.streams.iter_mut().map(|stream| stream.queue_rows(row_count)))
                     .await?;
             }
-            run_decoder(&split.url, || self.decode_segment(context, spec, split))
+            let start = self.positions.start;
+            let positions = start..self.positions.end.min(start + self.segment_row_count as u64);
+            let mut columns = vec![None; self.readers.len()];
+            let converter = Converter { constants: &split.constants, defaults: &spec.defaults };
+            while let Some(busy) = run_decoder(&split.url, || {
+                self.read_vectors(context, &converter, &positions, &mut columns)
+            })? {
+                busy.wait_until_unlocked().await;
+            }
+            self.positions.start = positions.end;
+            let columns = columns.into_iter().flatten().collect();
+            run_decoder(&split.url, || self.create_segment(context, spec, positions, columns))
         };
         read.await.inspect_err(|error| context.abandon_if_corrupt(split, error))
     }
 
-    fn decode_segment(
+    fn create_segment(
         &mut self,
         context: &ScanContext,
         spec: &ScanSpec,
-        split: &Split,
+        positions: Range<u64>,
+        mut columns: Vec<PackedVector>,
     ) -> Result<Segment> {
-        let start = self.positions.start;
-        let positions = start..self.positions.end.min(start + self.segment_row_count as u64);
-        let row_count = (positions.end - start) as usize;
-        self.positions.start = positions.end;
-
-        let converter = Converter { constants: &split.constants, defaults: &spec.defaults };
-        let column_count = self.readers.len();
-        let read_vector = |index| self.read_vector(context, &converter, index, row_count);
-        let mut columns = (0..column_count).map(read_vector).collect::<Result<Vec<_>>>()?;
+        let (start, row_count) = (positions.start, (positions.end - positions.start) as usize);
         let keys = columns.split_off(spec.schema.fields().len());
         let (row_group, segment_index) = (&self.loaded.row_group, self.segment_index);
         self.segment_index += 1;
@@ -223,31 +272,90 @@ impl RowGroupDecoder {
         Ok(Segment::new(None, origin, columns, selection))
     }
 
-    /// Returns the current segment of one of the projection's columns.
+    /// Fills the gaps in `columns` with the current segment, which has `positions`. It skips the
+    /// columns that other threads are decoding, and returns the decoder of one of those.
+    fn read_vectors(
+        &mut self,
+        context: &ScanContext,
+        converter: &Converter,
+        positions: &Range<u64>,
+        columns: &mut [Option<PackedVector>],
+    ) -> Result<Option<Arc<SharedDecoder>>> {
+        let mut busy = None;
+        for (index, column) in columns.iter_mut().enumerate() {
+            while column.is_none() {
+                let shared = match &self.readers[index] {
+                    ColumnReader::Cached(cached) => {
+                        let vector = cached.get_vector(self.segment_index, self.segment_count);
+                        *column = Some(vector.clone());
+                        break;
+                    }
+                    ColumnReader::Decoding(shared) => shared.clone(),
+                };
+                let read_vector = |decoder: &mut ColumnDecoder| {
+                    self.read_vector(context, converter, (index, decoder), positions)
+                };
+                match shared.try_use_decoder(read_vector).transpose()? {
+                    Some(Some(vector)) => *column = Some(vector),
+                    Some(None) => self.readers[index] = ColumnReader::Decoding(Arc::default()),
+                    None => {
+                        busy = Some(shared);
+                        break;
+                    }
+                }
+            }
+        }
+        Ok(busy)
+    }
+
+    /// Returns `None` if `decoder` has failed in another scan, or has passed the current segment
+    /// without retaining it.
     fn read_vector(
         &mut self,
         context: &ScanContext,
         converter: &Converter,
-        column_index: usize,
-        row_count: usize,
+        (column_index, decoder): (usize, &mut ColumnDecoder),
+        positions: &Range<u64>,
+    ) -> Result<Option<PackedVector>> {
+        if let Some(column) = &decoder.column {
+            return Ok(Some(column.get_vector(self.segment_index, self.segment_count).clone()));
+        } else if decoder.segment_index.is_some_and(|index| index != self.segment_index) {
+            return Ok(decoder.collector.get_vector(self.segment_index).cloned());
+        } else if mem::replace(&mut decoder.has_failed, true) {
+            return Ok(None);
+        }
+        if decoder.segment_index.is_none() {
+            let row_group = &self.loaded.row_group;
+            let column = &row_group.projection.columns[column_index];
+            let first_index = row_group.pages.as_ref().map_or(0, |it| it.segments.start);
+            let reader = open_direct_reader(&self.loaded, column, self.segment_row_count);
+            decoder.direct_reader = reader.and_then(|mut reader| {
+                let skip_segment = |_| reader.read_vector(self.segment_row_count).is_some();
+                (first_index..self.segment_index).all(skip_segment).then_some(reader)
+            });
+        }
+        let vector = self.decode_vector(context, converter, (column_index, decoder), positions)?;
+        (decoder.segment_index, decoder.has_failed) = (Some(self.segment_index + 1), false);
+        Ok(Some(vector))
+    }
+
+    /// Decodes the current segment of one of the projection's columns.
+    fn decode_vector(
+        &mut self,
+        context: &ScanContext,
+        converter: &Converter,
+        (column_index, decoder): (usize, &mut ColumnDecoder),
+        positions: &Range<u64>,
     ) -> Result<PackedVector> {
-        let ColumnDecoder { direct_reader, array_reader, collector } =
-            match &mut self.readers[column_index] {
-                ColumnReader::Cached(cached) => {
-                    return Ok(cached.get_vector(self.segment_index, self.segment_count).clone());
-                }
-                ColumnReader::Decoding(decoder) => decoder,
-            };
+        let ColumnDecoder { direct_reader, array_reader, collector, .. } = decoder;
         let row_group = &self.loaded.row_group;
         let column = &row_group.projection.columns[column_index];
+        let row_count = (positions.end - positions.start) as usize;
         let vector = match direct_reader.as_mut().and_then(|it| it.read_vector(row_count)) {
             Some(vector) => vector,
             None if get_field_id(&column.field) == Some(POSITION_FIELD_ID) => {
-                // The segment's rows have been taken from `positions` already.
-                let end = self.positions.start as i64;
-                Vector::from_array(
-                    &(Arc::new(Int64Array::from_iter_values(end - row_count as i64..end)) as _),
-                )
+                let positions = positions.start as i64..positions.end as i64;
+                Vector::from_array(&(Arc::new(Int64Array::from_iter_values(positions)) as _))
             }
             None => {
                 *direct_reader = None;
@@ -272,9 +380,15 @@ impl RowGroupDecoder {
         };
 
         check_bounds(row_group, column, &vector)?;
-        collector.add_vector(&vector, &mut self.retained_bytes, context.get_max_retained_bytes());
+        context.counters.decoded_vectors.increment(1);
+        self.retained_bytes[column_index] = 0;
+        let other_bytes: usize = self.retained_bytes.iter().sum();
+        let limit_bytes = context.get_max_retained_bytes().saturating_sub(other_bytes);
+        self.retained_bytes[column_index] =
+            collector.add_vector(self.segment_index, &vector, limit_bytes);
         if let Some(cached) = collector.take_column(row_group.get_metadata().num_rows() as usize) {
-            self.retained_bytes -= cached.memory_bytes;
+            self.retained_bytes[column_index] = 0;
+            decoder.column = Some(cached.clone());
             row_group.publish_column(column_index, &cached);
             let key = row_group.get_column_key(column);
             context.cache.record_decoding(key, &cached);

@@ -204,8 +204,7 @@ async fn load_column(
     }
     let split = &loader.splits[0];
     let mut decoder = RowGroupDecoder::new(context, &scan, split, loaded)?;
-    // A task may finish the same column first.
-    while !decoder.is_finished() && !context.cache.has_column(key) {
+    while !decoder.is_finished() {
         decoder.read_segment(context, &scan.spec, split).await?;
         yield_once().await;
     }

@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use arrow::array::{BinaryViewArray, RecordBatch, StringViewArray};
+use arrow::compute::concat_batches;
 use futures::FutureExt;
 use futures::executor::{block_on, block_on_stream};
 use futures::future::try_join_all;
@@ -283,4 +284,31 @@ fn stores_a_column_on_disk_that_is_larger_than_the_memory_cache() {
         block_on(fixture.context.flush_disk_cache());
     }
     assert!(fixture.get_counter("fetched_bytes_total") < 21 << 20);
+}
+
+/// The scans take turns of up to three segments, so that each of them leads and follows.
+#[test]
+fn interleaved_scans_decode_each_segment_once_unless_it_cannot_be_retained() {
+    const SEGMENT_COUNT: usize = 8;
+    for (cache_bytes, is_retained) in [(256 << 20, true), (1 << 20, false)] {
+        let fixture = Fixture::with_cache_bytes(cache_bytes);
+        let (batch, spec) = create_sequence(SEGMENT_COUNT as i64 * (32 << 10), 2);
+        let scan = create_scan(&spec, None, &[fixture.write_file(&batch)]);
+        let open_segments =
+            || block_on_stream(Box::pin(scan.read_segments(fixture.context.clone())));
+        let mut scans = [(); 3].map(|()| (open_segments(), Vec::new()));
+        for turn in 0..4 * SEGMENT_COUNT {
+            let (segments, batches) = &mut scans[turn % 3];
+            for segment in segments.take((turn + 1).min(3).min(SEGMENT_COUNT - batches.len())) {
+                let segment = segment.unwrap();
+                let columns = [0, 1].map(|it| segment.get_column(it).unwrap().to_array().unwrap());
+                batches.push(RecordBatch::try_new(spec.schema.clone(), columns.into()).unwrap());
+            }
+        }
+        for (_, batches) in scans {
+            assert_eq!(concat_batches(&spec.schema, &batches).unwrap(), batch);
+        }
+        let decoded_count = fixture.get_counter("decoded_vectors_total") as usize;
+        assert_eq!(decoded_count == 2 * SEGMENT_COUNT, is_retained, "{decoded_count} vectors");
+    }
 }
