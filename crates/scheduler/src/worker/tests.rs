@@ -170,16 +170,19 @@ fn batches_that_only_wait_keep_later_dashboards_from_being_claimed() {
 }
 
 #[test]
-fn batches_that_wait_for_further_reads_leave_their_threads_to_later_dashboards() {
-    let mut fixture = Fixture::new();
-    fixture.estimated_time = Duration::from_millis(400);
-    fixture.offer_query(1, WorkloadClass::Dashboard, 1);
-    for &(_, attempt_id) in &fixture.running {
-        fixture.worker.handle_attempt_loaded(attempt_id);
-        fixture.worker.handle_attempt_waiting(attempt_id, true);
+fn batches_that_wait_for_further_reads_leave_their_threads_to_others() {
+    for is_waiting in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.estimated_time = Duration::from_millis(400);
+        fixture.offer_query(1, WorkloadClass::Dashboard, 1);
+        let batch_count = fixture.running.len();
+        for &(_, attempt_id) in &fixture.running {
+            fixture.worker.handle_attempt_loaded(attempt_id);
+            fixture.worker.handle_attempt_waiting(attempt_id, is_waiting);
+        }
+        fixture.grant_claims();
+        assert_eq!(fixture.running.len() > batch_count, is_waiting);
     }
-    fixture.offer_query(2, WorkloadClass::Dashboard, 1);
-    assert_eq!(fixture.running.last().unwrap().0, QueryId(2));
 }
 
 #[test]
