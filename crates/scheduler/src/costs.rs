@@ -17,9 +17,11 @@ use crate::peers::mix_bits;
 /// The fixed cost of opening a range of a file, expressed as bytes of scanning.
 const TASK_OVERHEAD_BYTES: u64 = 32 << 10;
 /// The same for planning a query and recording it in the ledger.
-const QUERY_OVERHEAD_BYTES: u64 = 2 << 20;
+pub(crate) const QUERY_OVERHEAD_BYTES: u64 = 2 << 20;
 /// Assumed until queries have finished: for an aggregate of partly cached columns, and for a shuffle of rows.
 const INITIAL_QUERY_NANOS_PER_BYTE: [f64; 2] = [2.0, 12.0];
+/// Twice the fixed cost of a query.
+const MAX_TRIVIAL_SECONDS: f64 = 0.01;
 /// The first query of a shape also fills the caches, so the next is expected to cost this share.
 const FIRST_QUERY_SHARE: f64 = 0.3;
 /// The weight that the earlier samples of a shape keep when one is added.
@@ -157,6 +159,14 @@ impl CostModel {
     /// Returns whether similar queries have succeeded, all with results that fit their manifests.
     pub(crate) fn expects_small_result(&self, work: Work) -> bool {
         self.find_query_rate(work).is_some_and(|rate| !rate.has_result_files)
+    }
+
+    /// Returns whether a query scans nothing and is known to cost less than its planning, like an
+    /// evaluator's answer. Its refusal would save no work.
+    pub(crate) fn is_trivial(&self, work: Work) -> bool {
+        work.input_bytes == QUERY_OVERHEAD_BYTES
+            && self.is_query_known(work)
+            && self.estimate_query_seconds(work) < MAX_TRIVIAL_SECONDS
     }
 
     /// Returns the CPU seconds of a whole query.

@@ -65,7 +65,8 @@ pub(crate) fn request_admission(
 /// Emits [`Action::EndAdmissionWait`] for each waiting query that now fits, or has waited too long.
 pub(crate) fn retry_waiting_queries(context: &mut Context, queues: &mut QueryQueues) {
     let class = WorkloadClass::Dashboard;
-    for query in queues[class as usize].waiting.take_due_queries(context.now) {
+    for _ in 0..queues[class as usize].waiting.start_retry(context.now) {
+        let Some(query) = queues[class as usize].waiting.pop_query() else { break };
         let (query_id, user, work) = (query.query_id, query.request.user, query.work);
         if let Poll::Ready(result) = admit_or_enqueue(context, queues, query) {
             if result.is_ok() {
@@ -95,7 +96,7 @@ fn admit_or_enqueue(
     if query.since == context.now {
         metrics::counter!("shoal_admission_waits_total").increment(1);
     }
-    queues[query.request.class as usize].waiting.add_query(context.now, query);
+    queues[query.request.class as usize].waiting.add_query(context, query);
     Poll::Pending
 }
 
@@ -111,6 +112,9 @@ fn check_query(
     if !context.options.is_enabled(Mechanism::Admission) {
         return Ok(true);
     }
+    if work.is_some_and(|work| context.costs.is_trivial(work)) {
+        return Ok(true);
+    }
     let cpu_seconds = work.map(|work| context.costs.estimate_query_seconds(work));
     let seconds = cpu_seconds.map(|it| it / count_group_threads(context, request.class) as f64);
     let queue = &mut queues[request.class as usize];
@@ -118,7 +122,10 @@ fn check_query(
     let judged_seconds = if is_starved { Some(0.0) } else { seconds };
     (work.zip(seconds))
         .map_or(Ok(()), |(work, seconds)| queue.check_heavy_panel(context, work, seconds))
-        .and_then(|()| queue.check_room(context, request.user, judged_seconds, since))
+        .and_then(|()| {
+            let result = queue.check_room(context, request.user, judged_seconds, since);
+            result.inspect_err(|_| queue.record_refusal(context, work))
+        })
         .inspect_err(|_| {
             queue.demand.record_query(context.now, cpu_seconds);
             let class = request.class.get_name();

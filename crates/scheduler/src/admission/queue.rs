@@ -375,18 +375,24 @@ impl QueryQueue {
                 self.full_since = Some(now);
             }
             self.congested_at = Some(now);
-            if self.class == WorkloadClass::Dashboard && self.waiting.may_wait(now, waiting_since) {
+            if self.class == WorkloadClass::Dashboard
+                && self.waiting.may_wait(now, waiting_since, own_seconds)
+            {
                 return Ok(false);
             }
         }
-        self.refused_at = Some(now);
-        self.waiting.record_refusal(now);
         let message = format!(
             "the cluster is busy: {query_count} {} queries are waiting, with about {:.1} s of work",
             self.class,
             latency_seconds.max(planning_seconds),
         );
         Err(Error::new(ErrorKind::Busy, message))
+    }
+
+    /// Notes that [`Self::check_room`] has refused a query, whose `work` is `None` before planning.
+    pub(super) fn record_refusal(&mut self, context: &Context, work: Option<Work>) {
+        work.inspect(|&work| self.waiting.record_refusal(context, work));
+        self.refused_at = Some(context.now);
     }
 
     /// Returns the factor by which the limit rises while the group is not busy. A delay is then due to a
@@ -399,7 +405,7 @@ impl QueryQueue {
             return 1.0;
         }
         let group = context.peers.get_eligible(context.peers.get_local_group(self.class));
-        (SATURATED_SHARE / context.loads.compute_busy_share(group)).clamp(1.0, 2.0).powi(2)
+        (SATURATED_SHARE / context.loads.compute_busy_share(group)).clamp(1.0, 3.0).powi(2)
     }
 
     /// The estimates do not see a query that computes much on little input.

@@ -3,7 +3,7 @@ use std::time::Duration;
 use shoal_core::{Membership, QueryId};
 
 use super::*;
-use crate::costs::CostReport;
+use crate::costs::{CostReport, QUERY_OVERHEAD_BYTES};
 use crate::message::QueryLabel;
 use crate::testing::{create_context, create_label};
 
@@ -184,7 +184,8 @@ fn query_waits_until_it_fits_or_would_be_late() {
             panic!("expected Action::EndAdmissionWait")
         };
         assert_eq!((result.is_ok(), queues[0].has_query(id)), (has_room, has_room));
-        assert!((500..1200).contains(&(context.now - started_at).as_millis()));
+        let expected_millis = if has_room { 500..600 } else { 1400..2000 };
+        assert!(expected_millis.contains(&(context.now - started_at).as_millis()));
     }
 }
 
@@ -263,4 +264,20 @@ fn heavy_shape_gets_a_turn_in_a_queue_that_light_ones_keep_full() {
     queues[0].finish_query(context, QueryId(0));
     node.fill_dashboard_queue(20);
     assert!(!node.is_admitted(&request, work));
+}
+
+#[test]
+fn answer_that_costs_less_than_its_planning_is_admitted_into_a_full_queue() {
+    let mut node = TestNode::new();
+    let request = AdmissionRequest { class: WorkloadClass::Dashboard, user: UserKey::default() };
+    let works = [(1, 5), (2, 500)].map(|(shape, millis)| {
+        let work = Work { shape, input_bytes: QUERY_OVERHEAD_BYTES, ..Work::default() };
+        let query = (work, Duration::from_millis(millis));
+        let report = CostReport { query, ..Default::default() };
+        (0..100).for_each(|_| node.context.costs.record_report(&report));
+        work
+    });
+    node.fill_dashboard_queue(2);
+    node.context.now += Duration::from_millis(400);
+    assert_eq!(works.map(|work| node.is_admitted(&request, work)), [true, false]);
 }

@@ -46,7 +46,7 @@ impl Dispatcher {
         }
 
         let claimant = Claimant { is_idle: false, ..describe_claimant(&leases) };
-        self.policy.record_backlog(worker, context.now + claimant.backlog);
+        self.policy.record_claim(worker, context.now + claimant.backlog);
         self.open_offers.remove(&worker);
         let has_more = is_eligible
             && (self.policy.estimate_queued_time(worker).is_some()
@@ -84,7 +84,7 @@ impl Dispatcher {
     }
 
     pub(crate) fn handle_deferral(&mut self, context: &Context, worker: NodeId, backlog: Duration) {
-        self.policy.record_backlog(worker, context.now + backlog);
+        self.policy.record_deferral(context.now, worker, backlog);
     }
 
     fn grant_lease(&mut self, context: &mut Context, worker: NodeId, batch: Batch) -> GrantedLease {

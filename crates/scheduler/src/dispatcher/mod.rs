@@ -52,6 +52,8 @@ pub(crate) struct Dispatcher {
     policy: Policy,
     /// Every node that may hold state for the query.
     workers: BTreeSet<NodeId>,
+    /// Those in other zones than a group that is one small zone. They run only the tasks that it cannot.
+    remote_workers: BTreeSet<NodeId>,
     /// The offers that their workers are believed to hold, and when each was last confirmed.
     open_offers: BTreeMap<NodeId, (OfferKind, Instant)>,
     /// The index, among the eligible nodes, of the next one to get an [`OfferKind::IfIdle`].
@@ -75,6 +77,7 @@ impl Dispatcher {
             policy: Policy::new(context, header.priority.class, &graph),
             table: LeaseTable::new(context, header.query_id, graph),
             workers: BTreeSet::new(),
+            remote_workers: BTreeSet::new(),
             open_offers: BTreeMap::new(),
             idle_offer_cursor: header.query_id.0 as u16 as usize,
             holders: Holders::default(),
@@ -131,6 +134,7 @@ impl Dispatcher {
     /// An out-of-group worker runs its few tasks first, or the query would wait in two groups' queues.
     pub(crate) fn create_label(&self, worker: NodeId) -> QueryLabel {
         let mut label = self.label;
+        label.is_out_of_group = self.remote_workers.contains(&worker);
         if self.policy.is_out_of_group(worker) {
             (label.is_out_of_group, label.priority.accepted_at_micros) = (true, 0);
         }
@@ -252,8 +256,16 @@ impl Dispatcher {
     }
 
     fn add_workers(&mut self, context: &Context, workers: impl IntoIterator<Item = NodeId>) {
+        let group = context.peers.get_members(self.policy.group);
         for worker in workers.into_iter().filter(|&worker| self.workers.insert(worker)) {
-            self.label.thread_count += context.peers.get_thread_count(worker);
+            if self.policy.has_remote_replicas
+                && worker != context.node_id
+                && group.iter().all(|peer| peer.id != worker)
+            {
+                self.remote_workers.insert(worker);
+            } else {
+                self.label.thread_count += context.peers.get_thread_count(worker);
+            }
         }
     }
 }

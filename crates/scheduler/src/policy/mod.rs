@@ -31,6 +31,7 @@ use crate::context::Context;
 use crate::costs::Work;
 use crate::lease_table::{Batch, Lease, LeaseTable};
 use crate::loads::Slowdowns;
+use crate::message::OFFER_INTERVAL;
 use crate::peers::Group;
 
 /// Below this, the fixed cost of a batch outweighs spreading tasks over more threads.
@@ -69,6 +70,8 @@ struct StagePolicy {
     has_inputs: bool,
     /// The nodes at which any of its tasks have been queued.
     workers: BTreeSet<NodeId>,
+    /// The tasks of each stuck batch that was copied, and what that was charged beyond its estimate.
+    deposits: Vec<(Vec<TaskIndex>, Duration)>,
     /// The stage's release count when its pending tasks were last all queued.
     placed_release_count: Option<u64>,
 }
@@ -91,6 +94,7 @@ impl Policy {
             has_inputs: !stage.inputs.is_empty(),
             workers: BTreeSet::new(),
             estimator: Estimator::new(stage, &context.costs),
+            deposits: Vec::new(),
             placed_release_count: None,
         });
         let group = placement::choose_group(context, graph, class);
@@ -160,10 +164,22 @@ impl Policy {
         }
     }
 
-    /// Notes when `worker` expects to start its next batch of this query.
-    pub(crate) fn record_backlog(&mut self, worker: NodeId, start_expected_at: Instant) {
+    /// Notes that `worker` has claimed, and expects to start its next batch of this query at `start_expected_at`.
+    pub(crate) fn record_claim(&mut self, worker: NodeId, start_expected_at: Instant) {
         for queue in self.stages.iter_mut().filter_map(|stage| stage.queues.get_queue_mut(worker)) {
-            queue.start_expected_at = start_expected_at;
+            (queue.start_expected_at, queue.overdue_since) = (start_expected_at, None);
+        }
+    }
+
+    /// Notes that `worker` expects to claim after `backlog`. That leaves out the work which it cannot
+    /// estimate, so a new prediction does not cancel a start that it has missed.
+    pub(crate) fn record_deferral(&mut self, now: Instant, worker: NodeId, backlog: Duration) {
+        for queue in self.stages.iter_mut().filter_map(|stage| stage.queues.get_queue_mut(worker)) {
+            if now > queue.start_expected_at + OFFER_INTERVAL / 2 {
+                queue.overdue_since.get_or_insert(queue.start_expected_at);
+                queue.is_advertised = false;
+            }
+            queue.start_expected_at = now + backlog;
         }
     }
 
@@ -174,16 +190,25 @@ impl Policy {
         lease: &Lease,
         &OutputSummary { compute_time, reads, .. }: &OutputSummary,
     ) {
-        let Batch { stage, tasks, cost, .. } = &lease.batch;
+        let Batch { stage, tasks, cost, kind, .. } = &lease.batch;
         if reads.store_bytes > 0 {
             let is_on_replicas = tasks.iter().all(|&it| self.is_replica(*stage, it, lease.worker));
             let node = if is_on_replicas { "replica" } else { "other" };
             metrics::counter!("shoal_tasks_store_bytes_total", "class" => self.class.get_name(), "node" => node)
                 .increment(reads.store_bytes);
         }
-        let StagePolicy { queues, estimator, .. } = &mut self.stages[*stage];
+        let StagePolicy { queues, estimator, deposits, .. } = &mut self.stages[*stage];
         estimator.record_batch(*cost, compute_time, context.now - lease.granted_at);
         context.repeat_budget.add_credit(compute_time);
+        let has_overlap = |(copied, _): &mut (Vec<TaskIndex>, Duration)| {
+            copied.iter().any(|task| tasks.binary_search(task).is_ok())
+        };
+        for (_, deposit) in deposits.extract_if(.., has_overlap) {
+            // A copy that wins has shown that the batch was slow, and not heavy.
+            if *kind == AttemptKind::Speculative {
+                context.repeat_budget.refund_time(deposit.saturating_sub(compute_time));
+            }
+        }
         if tasks.iter().any(|&task| queues.is_queued(task)) {
             queues.remove_tasks(|task| tasks.binary_search(&task).is_ok());
         }

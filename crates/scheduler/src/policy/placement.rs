@@ -103,10 +103,11 @@ impl Policy {
                         && self.is_long_scan(context, index, scan_tasks);
                     let mut replicas =
                         ScanReplicas::new(members, &mut replica_table, scan_tasks, may_overflow);
-                    if is_balanced
-                        && self.class == WorkloadClass::Dashboard
-                        && !self.has_remote_replicas
-                    {
+                    if self.has_remote_replicas {
+                        replicas.replace_lost_secondaries(scan_tasks, |it| {
+                            context.peers.is_eligible(it)
+                        });
+                    } else if is_balanced && self.class == WorkloadClass::Dashboard {
                         replicas.spread_hot_tasks(&mut replica_table, scan_tasks, |node_id| {
                             let backlog =
                                 context.loads.estimate_backlog(context.now, node_id, self.class);

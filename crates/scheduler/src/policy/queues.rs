@@ -23,6 +23,8 @@ pub(super) struct TaskQueue {
     pub(super) peak_cost: u64,
     /// When the node expects to start the next batch, or else when the queue was created.
     pub(super) start_expected_at: Instant,
+    /// The first start that the node has missed since its last claim.
+    pub(super) overdue_since: Option<Instant>,
     /// Whether the other replicas of its tasks have been told that it lags.
     pub(super) is_advertised: bool,
 }
@@ -69,6 +71,7 @@ impl TaskQueues {
             cost: 0,
             peak_cost: 0,
             start_expected_at: now,
+            overdue_since: None,
             is_advertised: false,
         });
         queue.tasks.push_back(task);

@@ -29,7 +29,8 @@ const OVERDUE_BATCH_FACTOR: u32 = 3;
 const SILENT_INTERVAL_COUNT: u32 = 3;
 /// The finish time of work on such a node.
 const NEVER: Duration = Duration::from_secs(u32::MAX as u64);
-/// A scan whose input takes this long, plus a multiple of its whole estimate, is presumed blocked.
+/// Work that needs this long to finish is *stuck*: it endangers the objective, and so may move by the
+/// budget's reserve. A scan whose input takes this long, plus a multiple of its whole estimate, is presumed blocked.
 const MIN_BLOCKED_TIME: Duration = Duration::from_secs(1);
 const BLOCKED_LATENCY_FACTOR: u32 = 10;
 /// The speed of a healthy node, relative to an excluded one.
@@ -45,18 +46,26 @@ pub(crate) struct RepeatBudget {
 impl RepeatBudget {
     const SHARE: f64 = 0.05;
     const MAX_CREDIT_SECONDS: f64 = 4.0;
+    /// The debt up to which stuck work moves. Other moves use any credit as soon as it accrues.
+    const RESERVE_SECONDS: f64 = Self::MAX_CREDIT_SECONDS;
 
     pub(crate) fn new() -> Self {
         Self { credit_seconds: Self::MAX_CREDIT_SECONDS / 4.0 }
     }
 
     pub(super) fn add_credit(&mut self, compute_time: Duration) {
-        let credit_seconds = self.credit_seconds + Self::SHARE * compute_time.as_secs_f64();
-        self.credit_seconds = credit_seconds.min(Self::MAX_CREDIT_SECONDS);
+        self.refund_time(compute_time.mul_f64(Self::SHARE));
     }
 
-    fn has_credit(&self) -> bool {
-        self.credit_seconds > 0.0
+    pub(super) fn refund_time(&mut self, duration: Duration) {
+        let seconds = duration.as_secs_f64().min(Self::MAX_CREDIT_SECONDS);
+        self.credit_seconds = (self.credit_seconds + seconds).min(Self::MAX_CREDIT_SECONDS);
+    }
+
+    /// Returns whether work that would otherwise need `finish_time` may be repeated.
+    fn has_credit(&self, finish_time: Duration) -> bool {
+        self.credit_seconds
+            > if finish_time >= MIN_BLOCKED_TIME { -Self::RESERVE_SECONDS } else { 0.0 }
     }
 
     fn charge_time(&mut self, duration: Duration) {
@@ -92,7 +101,8 @@ impl StagePolicy {
         let last_cost =
             queue.list_stealable_tasks().next().map(|it| self.queues.costs[it as usize]);
         // A start that is overdue is expected to be late by as much again.
-        (queue.start_expected_at - context.now).max(context.now - queue.start_expected_at)
+        let delay = context.now - queue.overdue_since.unwrap_or(queue.start_expected_at);
+        (queue.start_expected_at - context.now).max(delay)
             + self.estimator.estimate_latency(thread_cost.max(last_cost.unwrap_or(0)), false)
     }
 
@@ -122,9 +132,11 @@ impl StagePolicy {
 
 impl Policy {
     /// Work on a silent node moves whatever the budget, or its query would make no progress. In a small
-    /// zone other work has a warm replica, and no cache has room for a further copy.
+    /// zone no cache has room for a further copy, so only stuck work does, which its warm replica has not taken.
     fn can_read_cold(&self, context: &Context, finish_time: Duration) -> bool {
-        finish_time == NEVER || context.repeat_budget.has_credit() && !self.has_remote_replicas
+        finish_time == NEVER
+            || context.repeat_budget.has_credit(finish_time)
+                && (!self.has_remote_replicas || finish_time >= MIN_BLOCKED_TIME)
     }
 
     /// Queues copies of late batches, and finds the nodes that should steal.
@@ -330,7 +342,7 @@ impl Policy {
             || is_blocked
             || context.peers.is_excluded(lease.worker)
             || (stage.estimator.is_calibrated()
-                && context.repeat_budget.has_credit()
+                && context.repeat_budget.has_credit(finish_time)
                 && !(stage.has_inputs && lease.is_loading));
         let time_limit = finish_time.checked_sub(backlog + stage.compute_min_gain(context))?;
         if !may_copy
@@ -360,9 +372,12 @@ impl Policy {
                 .values()
                 .map(|&(cost, is_cold)| stage.estimator.estimate_cpu_time(cost, is_cold));
             // If the batch is heavy rather than slow, its copies take as long as it has.
-            context
-                .repeat_budget
-                .charge_time(cpu_times.sum::<Duration>().max(lease.renewed_at - lease.granted_at));
+            let cpu_time: Duration = cpu_times.sum();
+            let deposit = (lease.renewed_at - lease.granted_at).saturating_sub(cpu_time);
+            context.repeat_budget.charge_time(cpu_time + deposit);
+            if finish_time >= MIN_BLOCKED_TIME {
+                self.stages[index].deposits.push((tasks.clone(), deposit));
+            }
         }
         let metric = if is_excluded {
             "shoal_leases_evacuated_total"

@@ -149,6 +149,23 @@ impl ScanReplicas {
         }
     }
 
+    /// Replaces each second replica that is not eligible with the primary of a third zone. Call it only
+    /// if each zone caches all tasks.
+    pub(super) fn replace_lost_secondaries(
+        &mut self,
+        tasks: &[ScanTask],
+        is_eligible: impl Fn(NodeId) -> bool,
+    ) {
+        let is_lost: Vec<_> = self.members.iter().map(|peer| !is_eligible(peer.id)).collect();
+        for (task, pair) in tasks.iter().zip(&mut self.pairs).filter(|(_, it)| is_lost[it[1]]) {
+            let (zones, key) =
+                (pair.map(|it| self.members[it].zone), derive_slot_key(task.locality_key));
+            let others = (0..).zip(&self.members).filter(|(_, it)| !zones.contains(&it.zone));
+            let third = others.max_by_key(|(_, peer)| compute_score(peer, key));
+            pair[1] = third.map_or(pair[1], |(index, _)| index);
+        }
+    }
+
     /// Returns whether the second replica of `task` should run it even if it must read it first.
     pub(super) fn is_spread(&self, task: TaskIndex) -> bool {
         self.spread_tasks.contains(&task)

@@ -22,6 +22,8 @@ const STORE_NANOS_PER_BYTE: u64 = 1;
 const TRANSFER_CPU_NANOS_PER_BYTE: u64 = 2;
 /// The most that one attempt has in flight.
 const FETCH_WINDOW_BYTES: u64 = 4 << 20;
+/// On a stalled node, each time slice is followed by this multiple of other work.
+const STALL_FACTOR: u32 = 19;
 const SLOWDOWN_SAMPLE_INTERVAL: Duration = Duration::from_millis(60);
 
 impl LoadWorld {
@@ -132,8 +134,9 @@ impl LoadWorld {
             attempt.compute_time += duration;
             *machine.service.entry(attempt.assignment.query_id).or_default() += duration;
             machine.busy_thread_count += 1;
+            let stall = machine.stalled_until.saturating_sub(now).min(STALL_FACTOR * duration);
             self.report.cpu_time += cpu_time;
-            self.schedule_step(node_id, now + duration, NodeStep::EndSlice(attempt_id));
+            self.schedule_step(node_id, now + duration + stall, NodeStep::EndSlice(attempt_id));
         }
         self.report.missed_bytes = self.report.missed_bytes.saturating_sub(shared_bytes);
     }

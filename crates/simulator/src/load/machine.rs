@@ -29,6 +29,8 @@ pub(super) struct Machine {
     pub(super) service: BTreeMap<QueryId, Duration>,
     /// CPU time of other threads that the compute threads have yet to give up.
     pub(super) displaced_time: Duration,
+    /// Until then, work that the scheduler does not know takes most of the compute threads' time.
+    pub(super) stalled_until: Time,
     pub(super) next_slowdown_sample_at: Time,
     pub(super) control_thread: Server,
     pub(super) planner: Server,
@@ -71,6 +73,7 @@ impl Machine {
             busy_thread_count: 0,
             service: BTreeMap::new(),
             displaced_time: Duration::ZERO,
+            stalled_until: Time::ZERO,
             next_slowdown_sample_at: Time::ZERO,
             control_thread: Server::default(),
             planner: Server::default(),

@@ -89,6 +89,12 @@ pub struct LoadOptions {
     /// One machine in this many is one of those
     #[arg(long, default_value_t = 5)]
     pub slower_every: usize,
+    /// The number of nodes whose threads run other work, such as incremental queries, when the measurement starts
+    #[arg(long, default_value_t = 0)]
+    pub stalled_nodes: usize,
+    /// The seconds for which that work would occupy all threads of such a node
+    #[arg(long, default_value_t = 4.0)]
+    pub stall_seconds: f64,
     /// The seconds between two kills of a node, which is then replaced
     #[arg(long)]
     pub kill_every: Option<u64>,

@@ -129,3 +129,26 @@ fn target_load_is_not_refused_at_four_fifths_of_the_cpu() {
     assert!(report.cpu_time > report.provisioned_time.mul_f64(0.78), "{report}");
     assert_eq!(report.refused_dashboard_count, 0, "{report}");
 }
+
+/// Three zones of eight nodes, with the target's load.
+const TARGET_CLUSTER: &str = "--workload target --nodes 24 --zones 3 --link-megabytes 200 \
+    --share-loads --cache-megabytes 4000 --warm-up 25 --load 0.38";
+
+#[test]
+fn work_leaves_a_node_that_is_occupied_by_other_work() {
+    for (fault, limit) in [("", OBJECTIVE / 3), ("--zone-fault silent", OBJECTIVE)] {
+        let stall = "--stalled-nodes 1 --stall-seconds 6 --duration 6";
+        let report = run_arguments(&format!("{TARGET_CLUSTER} {stall} {fault}"));
+        assert_eq!(report.refused_dashboard_count, 0, "{fault}: {report}");
+        assert!(report.compute_dashboard_p99() < limit, "{fault}: {report}");
+    }
+}
+
+#[test]
+fn nearly_all_queries_wait_through_a_short_stall_of_all_nodes() {
+    let options = "--workload target --nodes 8 --link-megabytes 200 --share-loads --warm-up 25";
+    let stall = "--stalled-nodes 8 --stall-seconds 1.8 --duration 4";
+    let report = run_arguments(&format!("{options} {stall}"));
+    assert!(30 * report.refused_dashboard_count < report.dashboard_latencies.len(), "{report}");
+    assert!(report.compute_dashboard_p99() < OBJECTIVE, "{report}");
+}

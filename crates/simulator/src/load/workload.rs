@@ -182,7 +182,7 @@ impl Workload {
     fn draw_target_refresh(&mut self, now: Time, cost_factor: f64) -> Vec<PlannedQuery> {
         let mut queries = Vec::new();
         let mut draw_queries = |random: &mut SmallRng, templates: Range<u64>, cpu_seconds: f64| {
-            let day_count = [1, 2, 7, 14][random.random_range(0..4)];
+            let day_count = [2, 2, 8, 8, 15, 31][random.random_range(0..6)];
             let create_query =
                 |template| create_target_query(template, day_count, cpu_seconds * cost_factor);
             queries.extend(templates.map(create_query));
@@ -284,14 +284,16 @@ impl Workload {
 /// Returns a scan of the newest days of one of three tables. `cpu_seconds` is the mean over all
 /// templates and ranges. One template in five shuffles rows, and costs six times as much as another.
 fn create_target_query(template: u64, day_count: u64, cpu_seconds: f64) -> PlannedQuery {
-    const TASKS_PER_DAY: u64 = 6;
     const TASK_BYTES: u64 = 20_000_000;
-    const MEAN_DAY_COUNT: u64 = 6;
-    let files = (0..day_count * TASKS_PER_DAY).map(|index| FileRange {
-        key: xxh3_64_with_seed(&index.to_le_bytes(), template % 3),
+    const MEAN_TASK_COUNT: u64 = 47;
+    // A task is a row group. Half of the templates read shipments, and a quarter each invoices and events.
+    let (table, tasks_per_day) = [(0, 2), (1, 2), (0, 2), (2, 11)][template as usize % 4];
+    let files = (0..day_count * tasks_per_day).map(|index| FileRange {
+        key: xxh3_64_with_seed(&index.to_le_bytes(), table),
         size_bytes: TASK_BYTES,
     });
-    let nanos_per_byte = cpu_seconds * 1e9 / (MEAN_DAY_COUNT * TASKS_PER_DAY * TASK_BYTES) as f64;
+    let nanos_per_byte = cpu_seconds * 1e9 / (MEAN_TASK_COUNT * TASK_BYTES) as f64;
+    let nanos_per_byte = nanos_per_byte * if table == 2 { 0.55 } else { 1.8 };
     let create_model = |nanos_per_byte, selectivity, bucket_count| StageModel {
         nanos_per_byte,
         selectivity,

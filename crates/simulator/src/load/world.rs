@@ -198,6 +198,9 @@ impl LoadWorld {
             Some(fault) => self.start_zone_fault(fault),
             None => self.move_slow_set(),
         }
+        let stalled_until = self.get_now() + Duration::from_secs_f64(self.options.stall_seconds);
+        let healthy = self.machines.values_mut().filter(|it| it.zone_fault.is_none());
+        healthy.take(self.options.stalled_nodes).for_each(|it| it.stalled_until = stalled_until);
         if let Some(seconds) = self.options.kill_every {
             self.schedule_after(Duration::from_secs(seconds) / 2, Occurrence::KillNode);
         }
