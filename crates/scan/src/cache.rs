@@ -421,6 +421,10 @@ impl ScanCache {
         self.entries.insert(Key::JoinTables(key), Entry::JoinTables { tables, memory_bytes });
     }
 
+    pub(crate) fn has_footer(&self, file: FileKey) -> bool {
+        self.entries.contains_key(&Key::Footer(file))
+    }
+
     pub(crate) fn get_footer(&self, file: FileKey) -> Option<Arc<Footer>> {
         self.entries.get(&Key::Footer(file)).map(Entry::into_footer)
     }

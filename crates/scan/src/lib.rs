@@ -35,6 +35,7 @@ mod damaged_files;
 mod decoder;
 mod deletes;
 mod derived;
+mod detached;
 mod direct;
 mod disk_cache;
 mod durations;

@@ -19,6 +19,7 @@ use crate::chunks::{MAX_CONCURRENT_REQUESTS, load_chunks};
 use crate::clustered::{load_blocks, look_up_on_disk};
 use crate::deletes::{GroupKeys, add_row_filters};
 use crate::derived::Signatures;
+use crate::detached::{Phase, run_detached};
 use crate::error::run_decoder;
 use crate::file_schema::FileSchema;
 use crate::footer::open_files;
@@ -290,11 +291,11 @@ impl Loader {
     pub(crate) async fn read_ahead(&mut self, context: &Arc<ScanContext>) -> Result<()> {
         while self.selected.is_empty() && self.has_input() && self.has_room(context, 0) {
             let opened_split_count = self.opened_split_count;
-            self.selected = self.select_row_groups(context, 0).await?.into();
+            self.selected = self.select_row_groups(context, Phase::Load).await?.into();
             if self.opened_split_count == opened_split_count {
                 break;
             }
-            self.load_selected(context, 0).await?;
+            self.load_selected(context, Phase::Load).await?;
         }
         Ok(())
     }
@@ -303,7 +304,7 @@ impl Loader {
     /// none, if all were pruned. The loader is unusable if the future fails or is dropped.
     pub(crate) async fn load_row_groups(&mut self, context: &Arc<ScanContext>) -> Result<()> {
         if self.selected.is_empty() {
-            self.selected = self.select_row_groups(context, 1).await?.into();
+            self.selected = self.select_row_groups(context, Phase::Compute).await?.into();
             self.sort_row_groups();
             self.apply_sort_bound();
         }
@@ -313,7 +314,7 @@ impl Loader {
             self.selected =
                 probe_row_groups(context, &self.scan, &self.splits, selected).await?.into();
         }
-        self.load_selected(context, 1).await
+        self.load_selected(context, Phase::Compute).await
     }
 
     fn has_room(&self, context: &ScanContext, size_bytes: u64) -> bool {
@@ -321,8 +322,9 @@ impl Loader {
             && can_read_ahead(size_bytes)
     }
 
-    /// Loads `required_count` of the selected row groups, and those after them that have room.
-    async fn load_selected(&mut self, context: &ScanContext, required_count: usize) -> Result<()> {
+    /// Loads the selected row groups that have room, and in the compute phase at least one.
+    async fn load_selected(&mut self, context: &Arc<ScanContext>, phase: Phase) -> Result<()> {
+        let required_count = usize::from(phase == Phase::Compute);
         let mut row_groups = Vec::with_capacity(self.selected.len());
         while let Some(size_bytes) = self.selected.front().map(SelectedRowGroup::get_uncached_bytes)
             && (row_groups.len() < required_count || self.has_room(context, size_bytes))
@@ -347,9 +349,10 @@ impl Loader {
             let derived = context.derivations.predict_columns(self.scan.get_signatures());
             disk_cache.load_columns(context, &mut row_groups, &derived).await;
         }
-        let delegated_spec = self.can_delegate.then_some(&*self.scan.spec);
-        load_peer_columns(context, delegated_spec, &self.splits, &mut row_groups).await;
-        self.loaded.extend(load_chunks(context, &self.splits, row_groups).await?);
+        let delegated_spec = self.can_delegate.then(|| self.scan.spec.clone());
+        let splits = self.splits.clone();
+        self.loaded
+            .extend(fetch_columns(context, delegated_spec, splits, row_groups, phase).await?);
         // Vectors from the disk have replaced chunks of another size.
         self.loaded_bytes = self.loaded.iter().map(|it| it.row_group.get_loaded_bytes()).sum();
         Ok(())
@@ -367,11 +370,11 @@ impl Loader {
         Some(loaded)
     }
 
-    /// Opens at least `required_count` more splits, and returns their row groups that may match.
+    /// Opens more splits, in the compute phase at least one. Returns their row groups that may match.
     async fn select_row_groups(
         &mut self,
         context: &Arc<ScanContext>,
-        required_count: usize,
+        phase: Phase,
     ) -> Result<Vec<SelectedRowGroup>> {
         let first_index = self.opened_split_count;
         let splits =
@@ -379,7 +382,14 @@ impl Loader {
         if let Some(split) = splits.first() {
             context.storage.authorize_table(&self.scan.spec.table_name, &split.url).await?;
         }
-        let files = open_files(context, splits, required_count).await?;
+        let has_footer = |split| context.cache.has_footer(context.get_file_key(split));
+        let files = if phase == Phase::Load || splits.iter().all(has_footer) {
+            open_files(context, splits, usize::from(phase == Phase::Compute)).await?
+        } else {
+            let (owner, all) = (context.clone(), self.splits.clone());
+            let range = first_index..first_index + splits.len();
+            run_detached(context, async move { open_files(&owner, &all[range], 1).await }).await?
+        };
         self.opened_split_count += files.len();
         self.round_split_count = MAX_CONCURRENT_REQUESTS.min(files.len() + files.len() / 4 + 1);
 
@@ -472,6 +482,27 @@ impl Loader {
             join_concurrent_scans(context, &self.splits[row_groups[0].split_index], row_groups);
         }
         Ok(row_groups)
+    }
+}
+
+/// Gets the missing columns of `row_groups` from peers, or else their chunks from the store. See
+/// [`load_peer_columns`] for `delegated_spec`.
+pub(crate) async fn fetch_columns(
+    context: &Arc<ScanContext>,
+    delegated_spec: Option<Arc<ScanSpec>>,
+    splits: Arc<[Split]>,
+    mut row_groups: Vec<SelectedRowGroup>,
+    phase: Phase,
+) -> Result<Vec<LoadedRowGroup>> {
+    let is_complete = row_groups.iter().all(|it| it.list_missing_columns().next().is_none());
+    let owner = context.clone();
+    let fetch = async move {
+        load_peer_columns(&owner, delegated_spec.as_deref(), &splits, &mut row_groups).await;
+        load_chunks(&owner, &splits, row_groups).await
+    };
+    match phase == Phase::Load || is_complete {
+        true => fetch.await,
+        false => run_detached(context, fetch).await,
     }
 }
 

@@ -14,11 +14,10 @@ use shoal_vector::Vector;
 
 use super::{Indexes, MAX_CONCURRENT_ROW_GROUPS, is_large};
 use crate::cache::CachedVectors;
-use crate::chunks::load_chunks;
 use crate::decoder::{RowGroupDecoder, list_segment_row_counts};
-use crate::loader::SharedScan;
+use crate::detached::Phase;
+use crate::loader::{SharedScan, fetch_columns};
 use crate::memory::{Reservation, can_read_ahead};
-use crate::peer_reads::load_peer_columns;
 use crate::row_group::{SelectedRowGroup, measure_chunks};
 use crate::stream::yield_once;
 use crate::value_lookup::build_index;
@@ -104,9 +103,8 @@ async fn find_matching_segments(
 ) -> Result<Option<Range<usize>>> {
     let mut probe = omit_other_columns(scan, row_group);
     probe.reservation = Reservation::new("a row group", probe.get_uncached_bytes())?;
-    let (splits, mut probes) = (std::slice::from_ref(split), vec![probe]);
-    load_peer_columns(context, Some(&scan.spec), splits, &mut probes).await;
-    let loaded = load_chunks(context, splits, probes).await?.remove(0);
+    let (spec, splits) = (Some(scan.spec.clone()), Arc::from([split.clone()]));
+    let loaded = fetch_columns(context, spec, splits, vec![probe], Phase::Compute).await?.remove(0);
     let (mut decoder, mut segments) =
         (RowGroupDecoder::new(context, scan, split, loaded)?, None::<Range<usize>>);
     while !decoder.is_finished() {

@@ -312,3 +312,22 @@ fn interleaved_scans_decode_each_segment_once_unless_it_cannot_be_retained() {
         assert_eq!(decoded_count == 2 * SEGMENT_COUNT, is_retained, "{decoded_count} vectors");
     }
 }
+
+/// The first scan stands for one whose query gets no compute thread.
+#[test]
+fn scan_that_is_not_polled_delays_no_other_scan_of_its_chunks() {
+    for is_footer_cached in [false, true] {
+        let fixture = Arc::new(Fixture::new());
+        let (batch, spec) = create_sequence(400_000, 2);
+        let splits = [fixture.write_row_groups(&batch, 400_000)];
+        if is_footer_cached {
+            fixture.read_splits(&create_spec([]), &splits).unwrap();
+        }
+        let scan = create_scan(&spec, None, &splits);
+        let mut starved = Box::pin(scan.read_segments(fixture.context.clone()));
+        assert!(futures::StreamExt::next(&mut starved).now_or_never().is_none());
+        let ((sender, rows), other) = (std::sync::mpsc::channel(), fixture.clone());
+        std::thread::spawn(move || sender.send(other.read_splits(&spec, &splits).unwrap()));
+        assert_eq!(rows.recv_timeout(std::time::Duration::from_secs(60)).unwrap(), batch);
+    }
+}
