@@ -405,7 +405,7 @@ impl QueryQueue {
             return 1.0;
         }
         let group = context.peers.get_eligible(context.peers.get_local_group(self.class));
-        (SATURATED_SHARE / context.loads.compute_busy_share(group)).clamp(1.0, 3.0).powi(2)
+        (SATURATED_SHARE / context.loads.compute_busy_share(group)).clamp(1.0, 2.0).powi(2)
     }
 
     /// The estimates do not see a query that computes much on little input.
