@@ -66,7 +66,7 @@ They covered Iceberg, Delta and Parquet tables, repeated dashboard queries of al
 Policies also held through views, time travel, temporary objects, `query_result`, impersonation and system tables, and in the raw bytes of Arrow, Parquet and CSV results.
 After a policy change, saved results and temporary tables were denied; an open `WITH HOLD` cursor still returned its rows, as documented. The OIDC and LDAP code was read, not run.
 
-These leaks are open, so errors and metrics can still reveal a hidden row:
+It found these leaks, of which the next section closes all but the last:
 
 | Leak | Precondition | What the user learns |
 |---|---|---|
@@ -79,3 +79,42 @@ These leaks are open, so errors and metrics can still reveal a hidden row:
 
 The last three have one cause: the query's conditions prune by bounds that include hidden rows. Files partitioned by the filter's column would not have such bounds.
 A masked column's bounds were not revealed by `limits.scan_size`.
+
+## Closing those leaks
+
+**Other names.** A Delta table's ID now counts as its UUID. A Parquet directory and a Hive table have none.
+
+| Option for those | Result |
+|---|---|
+| Record the location, and deny any that overlaps | Misses a renamed directory, a link, another spelling of a URL, and a Hive partition that lies elsewhere |
+| Record the files | A rename on S3 changes their times, and each new file needs a record |
+| No wildcard grants them to a user with a policy | Chosen. It needs no request. Iceberg and Delta dimension tables still work with `freight.*` |
+
+**Renamed columns.** The columns that have had a mask's name come from Iceberg's schemas and from the ledger, by field ID or Delta's physical name. The check is on
+the version that is read, since time travel shows a masked column under an earlier name. Moving the mask to the old column was rejected: its expression names the new one.
+Delta's log is not searched, so a column with a generated physical name that was replaced before any masked user's first read is not recognised.
+
+**Errors.** The first fix caught only parsing, and only SQLSTATEs of class 22: `chr` and regular expressions escaped it.
+
+| Option | Result |
+|---|---|
+| Withhold the message | Whether `WHERE salary > x` fails still tells whether a hidden row passed it |
+| Any failure is NULL | `NOT EXISTS (… code::int …)` and `coalesce((SELECT …), tenant)` would then show rows |
+| Refuse every policy that can fail | Excludes `date_trunc`, `||` and most scalar subqueries |
+| NULL where that only hides more, and refuse the rest | Chosen, as one pass over the policy's bound plan. A policy that cannot fail is unchanged |
+
+Pruning looks inside the call that catches errors, which removes the earlier reason to leave other conditions uncaught.
+
+**`limits.scan_size`.**
+
+| Option | Result |
+|---|---|
+| Prune only by the policy's filter | A portal's date ranges would scan the whole table |
+| Count the files that the filter alone leaves | The limit then refuses all of a tenant's queries or none, and still tells the number of hidden rows |
+| Count visible rows while scanning | Caches skip the scan, so the outcome would vary |
+| Do not count such tables | Chosen. No outcome depends on a hidden row, but only `run_time` and `memory` bound those scans |
+
+**Metrics.** The fault was a list of withheld names: tasks, leases, storage requests and CPU time all depend on pruning. It is now a list of public ones, so
+a new metric is withheld. `system.nodes` had the CPU time too.
+
+The duration remains, as in any engine that prunes by shared statistics.

@@ -1,5 +1,6 @@
 //! Resolves table names, in any number and kind of catalogs.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
 use arrow::datatypes::SchemaRef;
@@ -13,12 +14,13 @@ use shoal_scan::DamagedFiles;
 use shoal_sql::View;
 use shoal_storage::Storage;
 use tokio::runtime::Handle;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::backend::{
     Backend, ObjectKind, TableState, is_valid_name, open_backend, open_metastore,
 };
 use crate::commit::{CommitRouter, report_missing_catalog};
-use crate::format::{TableFormat, TableSource};
+use crate::format::{TableFormat, TableSource, derive_column_id};
 use crate::iceberg::{
     ManifestCache, MetadataTable, MetadataTableKind, PinnedSnapshot, TableMetadata,
 };
@@ -349,6 +351,36 @@ impl TableVersions {
             }
             Format::Other(source, _) => source.get_current_schema(),
         })
+    }
+
+    /// Returns the [`shoal_scan::ScanSpec::table_name`] of the table's scans.
+    pub fn get_name(&self) -> &str {
+        &self.name
+    }
+
+    /// Returns a hash of the UUID that the table has under any name. A Parquet directory and a Hive table
+    /// have none, and a table of Iceberg's version 1 need not.
+    pub fn find_uuid_hash(&self) -> Option<u64> {
+        let hash = match &self.format {
+            Format::Iceberg(metadata, _) => Some(metadata.uuid_hash),
+            Format::Other(source, _) => source.find_uuid_hash(),
+        };
+        hash.filter(|it| *it != xxh3_64(b""))
+    }
+
+    /// Returns the [`Table::list_column_ids`] of the columns that the metadata shows to have or to have
+    /// had `name`.
+    pub fn find_column_ids(&self, name: &str) -> BTreeSet<u64> {
+        match &self.format {
+            Format::Iceberg(metadata, _) => {
+                metadata.list_field_ids(name).map(|it| it as u64).collect()
+            }
+            Format::Other(_, current) => {
+                let index = current.get_schema().fields().iter().position(|it| it.name() == name);
+                let current_id = index.map(|it| current.list_column_ids()[it]);
+                current_id.into_iter().chain([derive_column_id(name)]).collect()
+            }
+        }
     }
 
     /// See [`shoal_sql::TableResolver::find_evolving_table_id`].

@@ -7,8 +7,14 @@ use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use datafusion::common::Statistics;
 use shoal_core::{Result, TableVersion};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::scan_plan::ScanPlan;
+
+/// Identifies a column by its name in data files.
+pub(crate) fn derive_column_id(physical_name: &str) -> u64 {
+    xxh3_64(physical_name.as_bytes())
+}
 
 /// The rows of one version of a table.
 ///
@@ -25,6 +31,11 @@ pub(crate) trait TableFormat: Any + Send + Sync {
 
     /// Returns a digest of all that the columns and rows depend on, if that is known before a scan.
     fn compute_digest(&self) -> Option<u128>;
+
+    /// Returns an ID for each column that a rename keeps. By default it is [`derive_column_id`] of the name.
+    fn list_column_ids(&self) -> Vec<u64> {
+        self.get_schema().fields().iter().map(|it| derive_column_id(it.name())).collect()
+    }
 
     fn estimate_statistics(&self) -> Option<Statistics>;
 
@@ -53,6 +64,11 @@ pub(crate) trait TableSource: Send + Sync {
 
     /// Identifies this state in the lookups that nodes share.
     fn get_state_digest(&self) -> u128;
+
+    /// Returns a hash of the ID that the table has under any name, if its format has one.
+    fn find_uuid_hash(&self) -> Option<u64> {
+        None
+    }
 
     fn pin_current(self: Arc<Self>) -> Arc<dyn TableFormat>;
 

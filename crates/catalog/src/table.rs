@@ -61,6 +61,11 @@ impl Table {
         self.format.compute_digest()
     }
 
+    /// Returns an ID for each column, which identifies it in all versions of the table and under any name.
+    pub fn list_column_ids(&self) -> Vec<u64> {
+        self.format.list_column_ids()
+    }
+
     /// Returns the same snapshot with [`shoal_sql::ROW_IDENTITY_COLUMNS`], if it is an Iceberg table's.
     pub fn with_row_identities(&self) -> Option<Self> {
         let mut snapshot = self.find_format::<PinnedSnapshot>()?.clone();

@@ -253,6 +253,14 @@ impl Grants {
         self.has_pattern(|it| self.covers_namespace(it, namespace) && is_match(&it.name, name))
     }
 
+    /// Returns whether a grant names the table without a wildcard.
+    pub fn has_exact_grant(&self, namespace: &str, name: &str) -> bool {
+        let (catalog, namespace) = split_namespace(namespace);
+        self.has_pattern(|it| {
+            it.name.as_deref() == Some(name) && self.resolve_pattern(it) == (catalog, namespace)
+        })
+    }
+
     /// Fails unless the user may read the table. The error is the same whether or not it exists.
     pub fn check_table(&self, namespace: &str, name: &str) -> Result<()> {
         if self.can_read_table(namespace, name) {

@@ -69,9 +69,15 @@ enum Operation<'a> {
 
 impl<'a> Operation<'a> {
     fn from_logical(node: &'a Expr, schema: &dyn ExprSchema) -> Option<Self> {
+        let is_variable = |node: &Expr| {
+            Ok(matches!(
+                node,
+                Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_)
+            ))
+        };
         let create_binary = |operator, right: &Expr| Self::Binary {
             operator,
-            has_constant_right: !right.any_column_refs(),
+            has_constant_right: matches!(right.exists(is_variable), Ok(false)),
         };
         Some(match node {
             Expr::BinaryExpr(binary) => create_binary(binary.op, &binary.right),

@@ -27,6 +27,8 @@ pub(crate) const CHALLENGES: &str = "challenges";
 pub(crate) const RETENTIONS: &str = "retentions";
 /// Empty objects named after a retention and the start of its latest deleted period.
 pub(crate) const DELETIONS: &str = "deletions";
+/// Empty objects named after column IDs, in one directory for each table and masked name.
+pub(crate) const MASKED_COLUMNS: &str = "masked-columns";
 /// Manifests, in one directory for each [`Period`]. Earlier formats have 16, with their files too.
 pub(crate) const RESULTS: &str = "results";
 /// Result files, in one directory for each [`Period`].
@@ -140,6 +142,7 @@ pub(crate) fn is_ledger_object(ListEntry { key, size_bytes, .. }: &ListEntry) ->
         [RETENTIONS, seconds] => *size_bytes == 0 && seconds.parse::<u64>().is_ok(),
         [DELETIONS, _] => *size_bytes == 0 && parse_deletion_mark(key).is_some(),
         [CHALLENGES, nonce] => *size_bytes == 0 && nonce.parse::<u128>().is_ok(),
+        [MASKED_COLUMNS, _, column_id] => *size_bytes == 0 && column_id.parse::<u64>().is_ok(),
         // Any suffix counts, so that the objects of later features expire too.
         [RESULTS | FILES, directory, name] if directory.len() > 1 => {
             let period = parse_file_query_id(key).and_then(Period::from_id);

@@ -29,7 +29,7 @@ USERS = {
     "nested": 'tables = ["sales.eu.t"]',
     "three_parts": 'tables = ["sales.db.t"]',
     "whole": 'tables = ["sales.*.*"]',
-    "filtered": 'tables = ["*.*.*"], row_filters = { "sales.db.t" = "id > 20" }',
+    "filtered": 'tables = ["*.*.*", "db.t"], row_filters = { "sales.db.t" = "id > 20" }',
 }
 #: The default catalog has a namespace `sales.eu`, and the catalog `sales` a namespace `eu`.
 IDS = {

@@ -2,6 +2,7 @@
 
 import re
 import subprocess
+from collections import Counter
 from collections.abc import Iterator
 from datetime import datetime, timedelta
 from itertools import product
@@ -77,6 +78,10 @@ QUERIES = [
     "SELECT id FROM {0} ORDER BY 60 / quantity, code::int, id LIMIT 2",
     "SELECT to_json(o)::text FROM {0} o WHERE id < 3",
     "WITH orders AS (SELECT 3 AS tenant) SELECT count(*) FROM {0}",
+]
+# Tenant 3 has the greatest ID and price. Only the second query prunes all files.
+THRESHOLD_QUERIES = [
+    f"SELECT max(code) FROM sales.orders WHERE id > {it} AND price > {it * 10}" for it in [298, 299]
 ]
 
 
@@ -220,6 +225,7 @@ def test_statistics_are_withheld(node):
         'SELECT * FROM sales."orders$rows"',
         'SELECT * FROM sales."ORDERS$rows"',
         "SELECT * FROM system.queries",
+        "SELECT * FROM system.nodes",
     ]:
         assert_denied(node, sql, "tenant2")
     assert run_query(node, 'SELECT count(*) FROM sales."codes$files"', "tenant2") == [(1,)]
@@ -282,6 +288,18 @@ def test_user_cannot_write_a_table_that_their_policy_reads(nodes):
         assert connection.execute("DELETE FROM sales.codes WHERE number < 0").rowcount == 0
 
 
+def test_user_cannot_write_the_tables_of_their_policy_under_other_names(nodes):
+    url, nodes.catalog_url = nodes.catalog_url, f"lake={nodes.catalog_url}"
+    permissions = 'tables = ["*"], write_tables = ["*.*.*"], row_filters."sales.orders"'
+    nodes.write_users(member=f'{permissions} = "tenant IN (SELECT tenant FROM members)"')
+    node = nodes.start_node("--allow-writes", f"--catalog=copy={url}")
+    assert_denied(node, "INSERT INTO copy.sales.members VALUES ('member', 3)", "member")
+    assert_denied(node, "INSERT INTO copy.sales.orders (id) VALUES (1)", "member")
+    with connect_postgres(node, "member") as connection:
+        sql = "INSERT INTO copy.sales.codes (number) SELECT 1 WHERE false"
+        assert connection.execute(sql).rowcount == 0
+
+
 def test_temporary_objects_neither_replace_nor_outlast_a_policy(nodes, node):
     policy = 'tables = ["sales.orders"], row_filters."sales.orders"'
     nodes.write_users(maria=f'{policy} = "tenant IN (SELECT tenant FROM members)"')
@@ -337,17 +355,50 @@ def test_policy_that_fails_on_a_row_quotes_no_value(nodes, node):
         ]
 
 
-def test_scan_limit_and_metrics_tell_no_sizes(nodes, node):
-    policy = 'tables = ["*"], row_filters."sales.orders" = "tenant = 1"'
-    nodes.write_users(maria=f'{policy}, limits.scan_size = "10B"', root="admin = true")
-    with pytest.raises(psycopg.Error, match=r"^the query would exceed limits.scan_size \(10 B\)$"):
-        run_query(node, "SELECT sum(id) FROM sales.orders", "maria")
-    run_query(node, "SELECT sum(id) FROM sales.orders", "root")
-    texts = [call_api(node, "/metrics", user).text for user in ["root", "maria", "unknown"]]
-    assert ["shoal_scan_rows_total" in it for it in texts] == [True, False, False]
-    assert (
-        get_metric(node, "shoal_scan_rows_total") == 0 < get_metric(node, "shoal_cluster_members")
-    )
+@pytest.mark.parametrize(
+    "policy",
+    [
+        'row_filters."sales.orders" = "tenant = 1"',
+        'column_masks."sales.orders.price" = "CASE WHEN tenant = 1 THEN price END"',
+    ],
+)
+def test_scan_limit_is_independent_of_hidden_values(nodes, node, policy):
+    nodes.write_users(maria=f'tables = ["*"], {policy}, limits.scan_size = "10B"')
+    for sql in THRESHOLD_QUERIES:
+        assert run_query(node, sql, "maria") == [(None,)]
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded, match=r"about 56 B.* of sales\.codes"):
+        run_query(
+            node, "SELECT count(*) FROM sales.orders JOIN sales.codes ON id = number", "maria"
+        )
+
+
+def test_metrics_of_work_need_a_user_without_a_policy(node):
+    def read_samples(user: str) -> Counter:
+        lines = call_api(node, "/metrics", user).text.splitlines()
+        samples = (it.rsplit(" ", 1) for it in lines if it and not it.startswith("#"))
+        return Counter({name: float(value) for name, value in samples})
+
+    # These tell only of the duration, and of the requests for the metrics.
+    excluded_prefixes = ("shoal_query_duration_seconds", "shoal_server_")
+    users, changes = ["root", "tenant1", "unknown"], []
+    for sql in THRESHOLD_QUERIES:
+        previous = {user: read_samples(user) for user in users}
+        run_query(node, sql, "tenant1")
+        changes.append({user: read_samples(user) - previous[user] for user in users})
+    task_counts = [it["root"]["shoal_tasks_executed_total"] for it in changes]
+    assert task_counts[0] > task_counts[1]
+    for user in users[1:]:
+        unpruned, pruned = (
+            {
+                name: it
+                for name, it in change[user].items()
+                if not name.startswith(excluded_prefixes)
+            }
+            for change in changes
+        )
+        assert unpruned == pruned
+    assert get_metric(node, "shoal_tasks_executed_total") == 0
+    assert get_metric(node, "shoal_cluster_members") == 1
 
 
 def test_saved_result_needs_the_same_policy(nodes, node):
@@ -438,5 +489,6 @@ def test_policy_tables_are_checked_once(node):
     load_counts = []
     for user in ["tenant1", "tenant2", "tenant1"]:
         run_query(node, "SELECT count(*) FROM sales.codes", user)
-        load_counts.append(get_metric(node, "shoal_catalog_schema_loads_total"))
-    assert load_counts == [1, 1, 1]
+        text = call_api(node, "/metrics", "root").text
+        load_counts += re.findall(r"^shoal_catalog_schema_loads_total (\d+)$", text, re.MULTILINE)
+    assert load_counts == ["1", "1", "1"]

@@ -10,6 +10,7 @@ use object_store::ObjectMeta;
 use shoal_core::{Error, ErrorKind, Result, TableVersion};
 use shoal_scan::DamagedFiles;
 use shoal_storage::Storage;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::engine::{KERNEL_ROOT, LogEngine};
 use super::log::{format_version, has_log, list_log, parse_version};
@@ -207,6 +208,10 @@ impl TableSource for DeltaTable {
 
     fn get_state_digest(&self) -> u128 {
         self.current.digest
+    }
+
+    fn find_uuid_hash(&self) -> Option<u64> {
+        Some(xxh3_64(self.current.kernel.table_configuration().metadata().id().as_bytes()))
     }
 
     fn pin_current(self: Arc<Self>) -> Arc<dyn TableFormat> {

@@ -18,7 +18,7 @@ use super::index::{FileIndex, IndexedFile};
 use super::log::{format_version, parse_version};
 use super::schema::{check_features, convert_schema, has_same_schema};
 use crate::declared_schema::DeclaredSchema;
-use crate::format::TableFormat;
+use crate::format::{TableFormat, derive_column_id};
 use crate::memory::MemorySize;
 use crate::pruning::{Dimension, KeyRange, compile_filters};
 use crate::scan_plan::ScanPlan;
@@ -149,6 +149,10 @@ impl TableFormat for DeltaSnapshot {
 
     fn compute_digest(&self) -> Option<u128> {
         Some(self.digest)
+    }
+
+    fn list_column_ids(&self) -> Vec<u64> {
+        self.declared.mapping.iter().map(|it| derive_column_id(&it.names[0])).collect()
     }
 
     fn estimate_statistics(&self) -> Option<Statistics> {

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use shoal_core::{Error, ErrorKind, Result, TableVersion};
-use shoal_scan::{MappedField, contains_field_id};
+use shoal_scan::{MappedField, contains_field_id, get_field_id};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 use super::history::OmittedHistory;
@@ -218,6 +218,12 @@ impl TableMetadata {
     pub(crate) fn with_table_name(self, name: Arc<str>) -> Self {
         let table_id = xxh3_64_with_seed(name.as_bytes(), self.table_id);
         Self { table_id, table_name: Some(name), ..self }
+    }
+
+    /// Returns the field ID of the column `name` in each schema that has one.
+    pub(crate) fn list_field_ids(&self, name: &str) -> impl Iterator<Item = i32> {
+        let fields = self.schemas.values().flat_map(|it| it.query_schema.fields());
+        fields.filter(move |it| it.name() == name).filter_map(|it| get_field_id(it))
     }
 
     /// Returns the `last-updated-ms` of each earlier version in the metadata log.

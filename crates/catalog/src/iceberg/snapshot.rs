@@ -260,6 +260,14 @@ impl TableFormat for PinnedSnapshot {
         &self.schema.query_schema
     }
 
+    fn list_column_ids(&self) -> Vec<u64> {
+        self.get_schema()
+            .fields()
+            .iter()
+            .map(|it| shoal_scan::get_field_id(it).unwrap_or_default() as u64)
+            .collect()
+    }
+
     fn estimate_statistics(&self) -> Option<Statistics> {
         let mut statistics = StatisticsBuilder::new(self.get_schema().clone());
         if let Some((_, list)) = &self.snapshot {

@@ -14,6 +14,7 @@ use datafusion::logical_expr::{Expr, Operator, binary_expr, ident, lit};
 use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_expr::expressions::{BinaryExpr, Column, InListExpr, Literal};
 use shoal_functions::monotonicity::{Disorder, find_monotonic_operand};
+use shoal_functions::trino::lambdas::inline_caught_body;
 
 use super::{Key, KeyRange};
 
@@ -67,6 +68,8 @@ impl Deriver<'_> {
         let get_value = |node: &PhysicalExprRef| node.downcast_ref().map(Literal::value).cloned();
         if context.depth > MAX_DEPTH {
             return None;
+        } else if let Some(body) = inline_caught_body(condition, self.schema) {
+            return self.derive_condition(&body, context);
         } else if let Some(list) = condition.downcast_ref::<InListExpr>() {
             let values = list.list().iter().map(get_value).collect::<Option<Vec<_>>>();
             let mut values = values.filter(|_| !list.negated())?;

@@ -12,19 +12,21 @@ use arrow::array::{
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::{concat, filter, interleave, prep_null_mask_filter, take};
 use arrow::datatypes::{DataType, Field, Schema};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue, internal_datafusion_err, internal_err};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{ColumnarValue, Expr, lit};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
-use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
+use datafusion::physical_expr::expressions::{Column, Literal};
+use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr, create_physical_expr};
 use datafusion_proto::physical_plan::DefaultPhysicalExtensionCodec;
 use datafusion_proto::physical_plan::from_proto::parse_physical_expr;
 use datafusion_proto::physical_plan::to_proto::serialize_physical_expr;
 use datafusion_proto::protobuf::PhysicalExprNode;
 use itertools::Itertools;
 use prost::Message;
-use shoal_core::ErrorKind;
+use shoal_core::{Error, ErrorKind};
 
 use crate::deadline::check_cancellation;
 use crate::error::{convert_error, wrap_error};
@@ -48,16 +50,34 @@ static CONTEXT: LazyLock<TaskContext> = LazyLock::new(|| {
     )
 });
 
+/// `(body, captures…)`: NULL for each row on which the body fails. No error of it quotes a value.
+pub const CATCH_ALL: Kernel = Kernel::new("pg.catch_all", |arguments| {
+    evaluate_with_handler(arguments, |error| match error.kind {
+        ErrorKind::Cancelled => Err(wrap_error(error.kind, error.message)),
+        // These may not recur, so NULL would make the result nondeterministic.
+        ErrorKind::OutOfMemory | ErrorKind::Busy | ErrorKind::Unavailable => {
+            Err(wrap_error(error.kind, "a row filter or a mask lacked the resources to run"))
+        }
+        _ => Ok(()),
+    })
+});
+
+/// Returns the error to raise, or `Ok` if the result of the failing row is NULL.
+type ErrorHandler = fn(Error) -> Result<()>;
+
 /// The first argument is the body, whose columns are its parameters and then the remaining arguments.
 pub(super) const KERNELS: &[Kernel] = &[
     // `(body, captures…)`.
     Kernel::new("pg.trino_try", |arguments| {
-        let lambda = Lambda::decode(arguments, &[], 1)?;
-        lambda.evaluate_or_bisect(
-            &lambda.create_batch(lambda.captures.clone(), arguments.row_count)?,
-            arguments.return_type,
-        )
+        // A pattern that is refused here may be valid in Trino.
+        evaluate_with_handler(arguments, |error| {
+            match is_data_error(&error) && error.kind != ErrorKind::InvalidRegex {
+                true => Ok(()),
+                false => Err(wrap_error(error.kind, error.message)),
+            }
+        })
     }),
+    CATCH_ALL,
     // `(body of an element, array, captures…)`.
     Kernel::new("pg.trino_transform", |arguments| {
         let (lists, results) = apply_to_elements(arguments)?;
@@ -102,6 +122,49 @@ pub fn encode_body(body: Expr, fields: Vec<Field>) -> Result<Expr> {
     ))))
 }
 
+/// If `node` calls [`CATCH_ALL`], returns its body as an expression over `schema`. It has the value of
+/// `node` wherever that is not NULL.
+pub fn inline_caught_body(
+    node: &Arc<dyn PhysicalExpr>,
+    schema: &Schema,
+) -> Option<Arc<dyn PhysicalExpr>> {
+    let call = node.downcast_ref::<ScalarFunctionExpr>();
+    let [body, captures @ .., _] = call.filter(|it| it.name() == CATCH_ALL.get_name())?.args()
+    else {
+        return None;
+    };
+    let ScalarValue::Binary(Some(bytes)) = body.downcast_ref::<Literal>()?.value() else {
+        return None;
+    };
+    let types: Vec<_> = captures.iter().map(|it| it.data_type(schema)).try_collect().ok()?;
+    let inline_capture = |node: Arc<dyn PhysicalExpr>| {
+        Ok(match node.downcast_ref::<Column>() {
+            Some(column) => Transformed::yes(Arc::clone(&captures[column.index()])),
+            None => Transformed::no(node),
+        })
+    };
+    decode_body(bytes, types.iter()).ok()?.0.transform_up(inline_capture).data().ok()
+}
+
+/// Returns the body in `bytes`, and the schema of its columns, which have `types`.
+fn decode_body<'a>(
+    bytes: &[u8],
+    types: impl Iterator<Item = &'a DataType>,
+) -> Result<(Arc<dyn PhysicalExpr>, Schema)> {
+    let fields =
+        types.enumerate().map(|(index, it)| Field::new(format!("#{index}"), it.clone(), true));
+    let schema = Schema::new(fields.collect_vec());
+    let node = PhysicalExprNode::decode(bytes)
+        .map_err(|error| internal_datafusion_err!("invalid lambda: {error}"))?;
+    Ok((parse_physical_expr(&node, &CONTEXT, &schema, &DefaultPhysicalExtensionCodec {})?, schema))
+}
+
+fn evaluate_with_handler(arguments: &Arguments, handle_error: ErrorHandler) -> Result<ArrayRef> {
+    let lambda = Lambda::decode(arguments, &[], 1)?;
+    let batch = lambda.create_batch(lambda.captures.clone(), arguments.row_count)?;
+    lambda.evaluate_or_bisect(&batch, arguments.return_type, handle_error)
+}
+
 struct Lambda {
     body: Arc<dyn PhysicalExpr>,
     schema: Arc<Schema>,
@@ -121,16 +184,7 @@ impl Lambda {
             .map(|it| arguments.get_array(it))
             .try_collect()?;
         let types = parameter_types.iter().copied().chain(captures.iter().map(|it| it.data_type()));
-        let schema = Schema::new(
-            types
-                .enumerate()
-                .map(|(index, it)| Field::new(format!("#{index}"), it.clone(), true))
-                .collect_vec(),
-        );
-        let node = PhysicalExprNode::decode(&bytes[..])
-            .map_err(|error| internal_datafusion_err!("invalid lambda: {error}"))?;
-        let body =
-            parse_physical_expr(&node, &CONTEXT, &schema, &DefaultPhysicalExtensionCodec {})?;
+        let (body, schema) = decode_body(bytes, types)?;
         Ok(Self { body, schema: Arc::new(schema), captures })
     }
 
@@ -153,23 +207,23 @@ impl Lambda {
         self.body.evaluate(&self.create_batch(parameters, rows.len())?)?.into_array(rows.len())
     }
 
-    fn evaluate_or_bisect(&self, batch: &RecordBatch, return_type: &DataType) -> Result<ArrayRef> {
+    fn evaluate_or_bisect(
+        &self,
+        batch: &RecordBatch,
+        return_type: &DataType,
+        handle_error: ErrorHandler,
+    ) -> Result<ArrayRef> {
         let (row_count, middle) = (batch.num_rows(), batch.num_rows() / 2);
         match self.body.evaluate(batch) {
             Ok(results) => return results.cast_to(return_type, None)?.into_array(row_count),
-            Err(error) => match convert_error(error) {
-                // A pattern that is refused here may be valid in Trino.
-                error if is_data_error(&error) && error.kind != ErrorKind::InvalidRegex => {
-                    check_cancellation()?
-                }
-                error => return Err(wrap_error(error.kind, error.message)),
-            },
+            Err(error) => handle_error(convert_error(error))?,
         }
+        check_cancellation()?;
         if row_count <= 1 {
             return Ok(new_null_array(return_type, row_count));
         }
         let [first, second] = [batch.slice(0, middle), batch.slice(middle, row_count - middle)]
-            .map(|it| self.evaluate_or_bisect(&it, return_type));
+            .map(|it| self.evaluate_or_bisect(&it, return_type, handle_error));
         Ok(concat(&[&first?, &second?])?)
     }
 }

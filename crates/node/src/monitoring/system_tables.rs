@@ -61,7 +61,10 @@ impl VirtualTable for SystemTable {
 
     async fn read_rows(&self, session: &Session) -> Result<RecordBatch> {
         Ok(match self {
-            Self::Nodes(monitor) => create_node_batch(&monitor.list_nodes().await),
+            Self::Nodes(monitor) => {
+                session.get_grants().check_statistics("the load of the nodes")?;
+                create_node_batch(&monitor.list_nodes().await)
+            }
             Self::Queries(monitor) => {
                 session.get_grants().check_statistics("the list of queries")?;
                 create_query_batch(&monitor.list_queries(session.get_grants()).await)

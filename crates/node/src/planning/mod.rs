@@ -152,9 +152,9 @@ impl QueryPlanner {
             self.sql.plan_or_reuse(session, query, parameters, &tables, find_graph).boxed().await?
         };
         if let (Either::Left(planned), Some(limit_bytes)) = (&planned, scan_limit_bytes) {
-            // The estimates come from the statistics of all rows.
-            let can_see_sizes = session.get_grants().check_statistics("sizes").is_ok();
-            check_scan_size(&planned.plan, limit_bytes, can_see_sizes)?;
+            // Pruning uses the bounds of hidden rows too, so a refusal would reveal those.
+            let policy_sources = tables.policy_sources.lock();
+            check_scan_size(&planned.plan, limit_bytes, |it| policy_sources.contains(it))?;
         }
         let source = match planned {
             Either::Left(it) => PlanSource::Planned(it.plan, it.schema),

@@ -1,19 +1,25 @@
 //! Keeps a user from reading a table that one of their policies is meant for but does not name.
 //!
 //! A policy whose table is misspelt or was renamed matches nothing. Any table may be the intended one, so
-//! such a user reads none. A table that has had a policy's name is denied under its other names.
+//! such a user reads none. A table that has had a policy's name is denied under its other names, and so is
+//! one with a column that has had a mask's name. A table without a UUID cannot be recognised under another
+//! name, so no wildcard grants it.
 
+use std::collections::BTreeSet;
+use std::hash::Hash;
 use std::sync::Arc;
 
+use datafusion::catalog::TableProvider;
 use futures::future::try_join_all;
 use quick_cache::sync::Cache;
-use shoal_catalog::{Catalog, CatalogObject, ObjectKind, TableVersions};
+use shoal_catalog::{Catalog, CatalogObject, ObjectKind, Table, TableVersions};
 use shoal_core::{
-    Error, ErrorKind, Grants, Result, TableVersion, format_table_name, qualify_namespace,
+    Error, ErrorKind, Grants, Result, TablePolicy, TableVersion, format_table_name,
+    qualify_namespace,
 };
 use shoal_ledger::Ledger;
 use shoal_sql::TableName;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::Xxh3Default;
 
 const MAX_CHECKED_TABLES: usize = 4096;
 
@@ -25,11 +31,18 @@ pub(crate) struct PolicyTables {
     ledger: Arc<Ledger>,
     /// A renamed table has a new pair of name and UUID, so its first query is checked and no entry expires.
     checked: Cache<CheckedTable, ()>,
+    /// The digests of the masked names and the columns that passed [`Self::check_masks`].
+    checked_masks: Cache<u128, ()>,
 }
 
 impl PolicyTables {
     pub(crate) fn new(catalog: Arc<Catalog>, ledger: Arc<Ledger>) -> Self {
-        Self { catalog, ledger, checked: Cache::new(MAX_CHECKED_TABLES) }
+        Self {
+            catalog,
+            ledger,
+            checked: Cache::new(MAX_CHECKED_TABLES),
+            checked_masks: Cache::new(MAX_CHECKED_TABLES),
+        }
     }
 
     /// Sends requests only for the first read of `object` as `name`.
@@ -43,7 +56,17 @@ impl PolicyTables {
         let (CatalogObject::Table(table), false) = (object, policy_tables.is_empty()) else {
             return Ok(());
         };
-        let key = (policy_tables, name.clone(), find_uuid_hash(table));
+        let key = (policy_tables, name.clone(), table.find_uuid_hash());
+        if key.2.is_none()
+            && grants.find_policy(&name.0, &name.1).is_none()
+            && !grants.has_exact_grant(&name.0, &name.1)
+        {
+            let name = format_table_name(&name.0, &name.1);
+            let cause = format!(
+                "may have the files of \"{name}\"; a table without a UUID needs a grant without a wildcard"
+            );
+            return Err(report_denial(&key.0[0], &cause));
+        }
         let check = async {
             self.check_names(grants).await?;
             let (Some(uuid_hash), None) = (key.2, grants.find_policy(&name.0, &name.1)) else {
@@ -63,6 +86,46 @@ impl PolicyTables {
         self.checked.get_or_insert_async(&key, Box::pin(check)).await
     }
 
+    /// Fails if `table`, which is one of `versions`, has an unmasked column that has had the name of a mask
+    /// of `policy`. Sends requests only for the first read of a schema.
+    pub(crate) async fn check_masks(
+        &self,
+        name: &TableName,
+        policy: &TablePolicy,
+        versions: &TableVersions,
+        table: &Table,
+    ) -> Result<()> {
+        if policy.column_masks.is_empty() {
+            return Ok(());
+        }
+        let masks: Vec<(_, BTreeSet<_>)> =
+            policy.column_masks.keys().map(|it| (it, versions.find_column_ids(it))).collect();
+        let (schema, uuid_hash) = (table.schema(), versions.find_uuid_hash());
+        let columns = schema.fields().iter().map(|it| it.name()).zip(table.list_column_ids());
+        let unmasked_columns =
+            Vec::from_iter(columns.filter(|it| !policy.column_masks.contains_key(it.0)));
+        let mut hasher = Xxh3Default::new();
+        (uuid_hash, &masks, &unmasked_columns).hash(&mut hasher);
+        let check = async {
+            for (masked_name, known_ids) in &masks {
+                let ids = match uuid_hash {
+                    Some(it) => {
+                        &self.ledger.record_masked_columns(it, masked_name, known_ids).await?
+                    }
+                    None => known_ids,
+                };
+                if let Some((other_name, _)) =
+                    unmasked_columns.iter().find(|it| ids.contains(&it.1))
+                {
+                    let cause = format!("is or was a name of the unmasked column \"{other_name}\"");
+                    return Err(report_denial(&format!("{name}.{masked_name}"), &cause));
+                }
+            }
+            Ok(())
+        };
+        self.checked_masks.get_or_insert_async(&hasher.digest128(), Box::pin(check)).await
+    }
+
     /// Fails unless each policy of `grants` names a table, and records and returns those tables.
     pub(crate) async fn check_names(&self, grants: &Grants) -> Result<Vec<TableName>> {
         try_join_all(grants.list_policy_tables().map(|it| self.check_name(grants, it))).await
@@ -74,7 +137,7 @@ impl PolicyTables {
             grants.get_catalogs().split_dotted_name(full_name).filter(|it| it.1.contains('.'));
         for (catalog_name, local_name) in split.into_iter().chain([(None, full_name)]) {
             if let Some((name, table)) = self.find_table(catalog_name, local_name).await? {
-                if let Some(uuid_hash) = find_uuid_hash(&table) {
+                if let Some(uuid_hash) = table.find_uuid_hash() {
                     self.ledger.record_policy_table(full_name, uuid_hash).await?;
                 }
                 return Ok(name);
@@ -111,11 +174,6 @@ impl PolicyTables {
         let Some((namespace, name, _)) = listed else { return Ok(None) };
         inspect_table(&namespace, &name).await
     }
-}
-
-/// A table of Iceberg's version 1 need not have a UUID.
-fn find_uuid_hash(table: &TableVersions) -> Option<u64> {
-    table.find_evolving_table_id(&TableVersion::Current).filter(|it| *it != xxh3_64(b""))
 }
 
 fn report_denial(policy_table: &str, cause: &str) -> Error {

@@ -46,6 +46,8 @@ pub(crate) struct SnapshotRecorder<'a> {
     pub(crate) changed_snapshots: Mutex<Snapshots>,
     /// The tables and views whose grants the query needed.
     pub(crate) names: Mutex<BTreeSet<ObjectName>>,
+    /// The names that scans give the tables that have a policy, and those that a policy reads.
+    pub(crate) policy_sources: Mutex<BTreeSet<String>>,
     /// The virtual tables that the query reads, each of which is read once, in all views.
     pub(crate) virtual_tables: Mutex<BTreeMap<ObjectName, Arc<dyn TableProvider>>>,
     /// For each temporary object or saved result that the query reads, the queries that computed it.
@@ -71,6 +73,7 @@ impl<'a> SnapshotRecorder<'a> {
             snapshots,
             changed_snapshots: Mutex::default(),
             names,
+            policy_sources: Mutex::default(),
             virtual_tables,
             row_sources: Mutex::default(),
         }
@@ -87,11 +90,33 @@ impl<'a> SnapshotRecorder<'a> {
             || self.row_sources.lock().iter().flatten().any(|it| it.listing_grants != plain_grants)
     }
 
-    /// Returns whether the query has looked up this name in any case, whether or not it exists.
-    pub(crate) fn has_looked_up(&self, namespace: &str, name: &str) -> bool {
+    /// Returns whether the query has looked up this name in any case, whether or not it exists, or its
+    /// table under another name.
+    pub(crate) async fn has_looked_up(&self, namespace: &str, name: &str) -> Result<bool> {
         let fold_case =
             |namespace: &str, name: &str| (namespace.to_lowercase(), name.to_lowercase());
-        self.lookups.lock().keys().any(|it| fold_case(&it.0, &it.1) == fold_case(namespace, name))
+        if self
+            .lookups
+            .lock()
+            .keys()
+            .any(|it| fold_case(&it.0, &it.1) == fold_case(namespace, name))
+        {
+            return Ok(true);
+        }
+        let find_uuid_hash = |object: &CatalogObject| match object {
+            CatalogObject::Table(table) => table.find_uuid_hash(),
+            CatalogObject::View(_) => None,
+        };
+        let uuid_hashes =
+            Vec::from_iter(self.lookups.lock().values().filter_map(|it| find_uuid_hash(it.get()?)));
+        if uuid_hashes.is_empty() {
+            return Ok(false);
+        }
+        match self.tables.catalog.inspect_object(namespace, name).await {
+            Ok(object) => Ok(find_uuid_hash(&object).is_some_and(|it| uuid_hashes.contains(&it))),
+            Err(Error { kind: ErrorKind::UndefinedTable, .. }) => Ok(false),
+            Err(error) => Err(error),
+        }
     }
 
     async fn pin_object(&self, namespace: &str, name: &str) -> Result<CatalogObject> {
@@ -157,7 +182,15 @@ impl<'a> SnapshotRecorder<'a> {
         }
         let Some(plain_name) = name.name.strip_suffix(ROW_IDENTITY_SUFFIX) else {
             let object = self.pin_object(&name.namespace, &name.name).await?;
-            return self.open_object(name, object, false).await;
+            let relation = self.open_object(name, object.clone(), false).await?;
+            if let Some(policy) = self.session.get_grants().find_policy(&name.namespace, &name.name)
+                && let (CatalogObject::Table(versions), Relation::Table(table)) =
+                    (&object, &relation)
+                && let Some(table) = table.downcast_ref()
+            {
+                self.tables.policy_tables.check_masks(name, policy, versions, table).await?;
+            }
+            return Ok(relation);
         };
         let name = &TableName { name: plain_name.to_owned(), ..name.clone() };
         if self.session.get_grants().find_policy(&name.namespace, plain_name).is_some() {
@@ -235,6 +268,9 @@ impl TableResolver for SnapshotRecorder<'_> {
 
     async fn resolve_policy_table(&self, name: &TableName) -> Result<Relation> {
         let object = self.pin_without_grant(&name.namespace, &name.name).await?;
+        if let CatalogObject::Table(table) = &object {
+            self.policy_sources.lock().insert(table.get_name().to_owned());
+        }
         self.open_object(name, object, false).await
     }
 

@@ -138,9 +138,10 @@ impl QueryPlanner {
         let sources = SnapshotRecorder::new(&self.tables, &self.system_catalog, session);
         let resolve_sources = |table| resolve_policy_sources(session, table, &sources);
         let outcomes = join_all(policy_tables.iter().map(resolve_sources)).await;
-        if let Some((namespace, name)) =
-            prepared.list_changed_names().find(|it| sources.has_looked_up(it.0, it.1))
-        {
+        for (namespace, name) in Vec::from_iter(prepared.list_changed_names()) {
+            if !sources.has_looked_up(namespace, name).await? {
+                continue;
+            }
             let name = format_table_name(namespace, name);
             let message = format!(
                 "permission denied to write \"{name}\", which a row filter or a mask of the user reads"

@@ -46,8 +46,21 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 /// A shorter body of known size fits in one packet.
 const MIN_COMPRESSED_BYTES: u64 = 1024;
 
-/// Parts of the names of the metrics that count what scans read and skip.
-const ROW_METRIC_MARKERS: [&str; 2] = ["shoal_scan_", "_rows_total"];
+/// The prefixes of the metrics that tell a client nothing about the work of its query beyond its outcome
+/// and duration. They include those of the alert rules.
+const PUBLIC_METRIC_PREFIXES: [&str; 11] = [
+    "shoal_build_info",
+    "shoal_cluster_members",
+    "shoal_cluster_other_version_members",
+    "shoal_config_",
+    "shoal_credential_",
+    "shoal_node_ready",
+    "shoal_queries_refused_total",
+    "shoal_queries_rejected_total",
+    "shoal_queries_total",
+    "shoal_query_duration_seconds",
+    "shoal_server_",
+];
 
 type Service = State<Arc<dyn QueryService>>;
 
@@ -166,14 +179,17 @@ async fn get_metrics(
     headers: HeaderMap,
 ) -> impl IntoResponse {
     let (users, mut text) = (options.users.load_full(), service.render_metrics());
-    let may_see_rows = async {
+    let may_see_all = async {
         let header = headers.get(header::AUTHORIZATION)?.as_bytes();
         let user = authenticate_header(&users, Some(header)).await.ok()?;
         users.get_grants(&user).check_statistics("metrics").ok()
     };
-    // On a quiet node, these counters tell how many hidden rows a condition matched.
-    if users.has_policies() && may_see_rows.await.is_none() {
-        let is_public = |line: &&str| !ROW_METRIC_MARKERS.iter().any(|it| line.contains(it));
+    // On a quiet node, any count of work tells which files a condition pruned by the bounds of hidden rows.
+    if users.has_policies() && may_see_all.await.is_none() {
+        let is_public = |line: &&str| {
+            let name = line.trim_start_matches("# TYPE ").trim_start_matches("# HELP ");
+            PUBLIC_METRIC_PREFIXES.iter().any(|it| name.starts_with(it))
+        };
         text = text.split_inclusive('\n').filter(is_public).collect();
     }
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text)

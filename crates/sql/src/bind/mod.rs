@@ -16,6 +16,7 @@ mod joins;
 mod keys;
 mod ordering;
 mod policies;
+mod policy_errors;
 mod query;
 mod recursion;
 mod resolution;

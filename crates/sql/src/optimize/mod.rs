@@ -16,7 +16,7 @@ mod shared_ctes;
 mod unnesting;
 mod volatility;
 
-pub(crate) use self::guards::limits::rewrite_large_counts;
+pub(crate) use self::guards::limits::{is_barrier, rewrite_large_counts};
 pub use self::guards::sanity_check::unwrap_plan;
 pub use self::guards::sorts::{add_required_sorts, derive_trusted_ordering};
 pub(crate) use self::unnesting::unnest_subqueries;

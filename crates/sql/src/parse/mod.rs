@@ -50,9 +50,7 @@ pub(crate) use self::mentions::{
     TableMention, VersionClause, collect_mentions, parse_table_mention,
 };
 pub use self::policies::check_policy_expression;
-pub(crate) use self::policies::{
-    FILTER_FUNCTION, MASK_FUNCTION, create_policy_query, deny_policy_table,
-};
+pub(crate) use self::policies::{create_policy_query, deny_policy_table};
 pub use self::prepared::substitute_parameters;
 use self::statement::ParsedQuery;
 pub use self::statement::{CopyFormat, CopyOptions, CursorCommand, Query, Reattach, Statement};

@@ -7,10 +7,6 @@ use super::{Query, Statement, create_parser, escapes, parse};
 use crate::dialects::Dialect;
 use datafusion::sql::sqlparser::tokenizer::Token;
 
-/// The functions that enclose each row filter and each mask.
-pub(crate) const FILTER_FUNCTION: &str = "$row_filter";
-pub(crate) const MASK_FUNCTION: &str = "$column_mask";
-
 /// Fails unless `text` is exactly one expression without parameters. The error does not quote it.
 pub fn check_policy_expression(text: &str) -> Result<()> {
     let is_expression = |tokens| {
@@ -32,16 +28,14 @@ pub fn check_policy_expression(text: &str) -> Result<()> {
 /// No condition that can fail moves below `OFFSET 0`, where its error could reveal a hidden row.
 pub(crate) fn create_policy_query(table: &str, policy: &TablePolicy) -> Result<Query> {
     // An expression may end with a comment.
-    let enclose = |function, expression: &String| format!("\"{function}\"(({expression}\n))");
+    let enclose = |expression: &String| format!("({expression}\n)");
     let name = format!("\"{}\"", table.replace('"', "\"\""));
-    let source =
-        match policy.row_filters.iter().map(|it| enclose(FILTER_FUNCTION, it)).join(" AND ") {
-            condition if condition.is_empty() => name,
-            condition => format!("(SELECT * FROM {name} WHERE {condition} OFFSET 0) AS {name}"),
-        };
-    let masks = String::from_iter(
-        policy.column_masks.values().map(|it| format!(", {}", enclose(MASK_FUNCTION, it))),
-    );
+    let source = match policy.row_filters.iter().map(enclose).join(" AND ") {
+        condition if condition.is_empty() => name,
+        condition => format!("(SELECT * FROM {name} WHERE {condition} OFFSET 0) AS {name}"),
+    };
+    let masks =
+        String::from_iter(policy.column_masks.values().map(|it| format!(", {}", enclose(it))));
     match &parse(&format!("SELECT *{masks} FROM {source}"))?[..] {
         [Statement::Query(query)]
             if !query.is_catalog_query() && query.get_parameter_count() == 0 =>

@@ -15,7 +15,6 @@ use shoal_functions::error::wrap_error;
 use crate::bind::{Binder, CallKind, create_invalid_error, wrap_parse_error};
 use crate::dialects::Dialect;
 use crate::optimize::plans::any_node;
-use crate::parse::{FILTER_FUNCTION, MASK_FUNCTION};
 use crate::parse::{MAX_SQL_BYTES, fold_identifier, fold_object_name, parse_definition};
 use crate::types::{
     Bound, Definition, Kind, Modifier, Resolution, are_partition_values, create_unsupported_error,
@@ -36,13 +35,6 @@ const MAX_CONVERSION_NODE_COUNT: usize = 16;
 impl Binder<'_> {
     pub(super) fn bind_function(&mut self, call: &ast::Function) -> Result<Bound> {
         let name = get_function_name(call);
-        if let (
-            FILTER_FUNCTION | MASK_FUNCTION,
-            [FunctionArg::Unnamed(FunctionArgExpr::Expr(operand))],
-        ) = (name.as_str(), list_arguments(call))
-        {
-            return self.bind_policy_expression(operand, name == MASK_FUNCTION);
-        }
         let is_visible = !name.starts_with('$') || self.template_arguments.is_some();
         let definition = match (name.as_str(), &call.args, list_overloads(&name)) {
             ("array", FunctionArguments::Subquery(query), _) => {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, ScalarValue, internal_datafusion_err, internal_err};
+use datafusion::common::{Column, Result, ScalarValue, internal_datafusion_err, internal_err};
 use datafusion::logical_expr::{Expr, ident};
 use datafusion::sql::sqlparser::ast::{Expr as Syntax, LambdaFunction};
 use itertools::Itertools;
@@ -118,11 +118,6 @@ impl Binder<'_> {
 
     pub(super) fn bind_try_call(&mut self, operand: &Syntax) -> Result<Bound> {
         let value = self.bind_expr(operand)?;
-        self.catch_errors(value)
-    }
-
-    /// Returns `value`, or NULL for a row on which any part of it fails.
-    pub(crate) fn catch_errors(&self, value: Bound) -> Result<Bound> {
         let (body, captures) = self.close_body(value.expr, &[])?;
         let expr =
             call_trino_kernel("try", [body].into_iter().chain(captures), TrinoType::Unknown)?.expr;
@@ -219,61 +214,70 @@ impl Binder<'_> {
         Ok((parameters, body))
     }
 
-    /// Returns `body` as a literal, and the values that it captures. Its first columns are the `parameters`.
+    /// Calls [`close_body`] with the columns and the lambdas' parameters that are in scope.
     fn close_body(&self, body: Expr, parameters: &[Bound]) -> Result<(Expr, Vec<Expr>)> {
-        let mut inputs =
-            parameters.iter().map(|it| (it.expr.clone(), it.get_type().clone())).collect_vec();
-        let replace_input = |node: Expr| {
-            let index = match inputs.iter().position(|it| it.0 == node) {
-                Some(index) => index,
-                None if NUMBERED_CALL.is_called_by(&node) && !parameters.is_empty() => {
-                    return Err(Dialect::Trino.wrap_refusal("a random value in a lambda"));
-                }
-                None => {
-                    let Some(data_type) = self.find_captured_type(&node)? else {
-                        return Ok(Transformed::no(node));
-                    };
-                    inputs.push((node, data_type));
-                    inputs.len() - 1
-                }
-            };
-            Ok(Transformed::new(ident(format!("#{index}")), true, TreeNodeRecursion::Jump))
-        };
-        let body = remove_spellings(body).transform_down(replace_input).data()?;
-        let fields = inputs
-            .iter()
-            .enumerate()
-            .map(|(index, it)| Field::new(format!("#{index}"), it.1.clone(), true));
-        Ok((
-            encode_body(body, fields.collect())?,
-            inputs.into_iter().skip(parameters.len()).map(|it| it.0).collect(),
-        ))
+        close_body(body, parameters, |column| {
+            let mut outer_parameters = self.environment.parameters.iter();
+            let parameter = outer_parameters.find(|it| it.expr.try_as_col() == Some(column));
+            parameter
+                .map(Bound::get_type)
+                .or_else(|| self.get_scope().find_column_type(column))
+                .cloned()
+        })
     }
+}
 
-    /// Returns the type of `node` if it is computed outside a body.
-    fn find_captured_type(&self, node: &Expr) -> Result<Option<DataType>> {
-        Ok(Some(match node {
-            Expr::Column(column) => {
-                let parameter = self
-                    .environment
-                    .parameters
-                    .iter()
-                    .find(|it| it.expr == *node)
-                    .map(Bound::get_type);
-                let data_type = parameter.or_else(|| self.get_scope().find_column_type(column));
-                data_type
-                    .cloned()
-                    .ok_or_else(|| internal_datafusion_err!("column {column} has no type"))?
+/// Returns `body` as a literal, and the values that it captures. Its first columns are the `parameters`.
+pub(in crate::bind) fn close_body(
+    body: Expr,
+    parameters: &[Bound],
+    find_column_type: impl Fn(&Column) -> Option<DataType>,
+) -> Result<(Expr, Vec<Expr>)> {
+    let mut inputs =
+        parameters.iter().map(|it| (it.expr.clone(), it.get_type().clone())).collect_vec();
+    let replace_input = |node: Expr| {
+        let index = match inputs.iter().position(|it| it.0 == node) {
+            Some(index) => index,
+            None if NUMBERED_CALL.is_called_by(&node) && !parameters.is_empty() => {
+                return Err(Dialect::Trino.wrap_refusal("a random value in a lambda"));
             }
-            Expr::OuterReferenceColumn(field, _) => field.data_type().clone(),
-            Expr::ScalarSubquery(query) => query.subquery.schema().field(0).data_type().clone(),
-            Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_) => DataType::Boolean,
-            _ if NUMBERED_CALL.is_called_by(node) => {
-                Bound::from_kernel_call(node.clone())?.sql_type.data_type
+            None => {
+                let Some(data_type) = find_captured_type(&node, &find_column_type)? else {
+                    return Ok(Transformed::no(node));
+                };
+                inputs.push((node, data_type));
+                inputs.len() - 1
             }
-            _ => return Ok(None),
-        }))
-    }
+        };
+        Ok(Transformed::new(ident(format!("#{index}")), true, TreeNodeRecursion::Jump))
+    };
+    let body = remove_spellings(body).transform_down(replace_input).data()?;
+    let fields = inputs
+        .iter()
+        .enumerate()
+        .map(|(index, it)| Field::new(format!("#{index}"), it.1.clone(), true));
+    Ok((
+        encode_body(body, fields.collect())?,
+        inputs.into_iter().skip(parameters.len()).map(|it| it.0).collect(),
+    ))
+}
+
+/// Returns the type of `node` if it is computed outside a body.
+fn find_captured_type(
+    node: &Expr,
+    find_column_type: impl Fn(&Column) -> Option<DataType>,
+) -> Result<Option<DataType>> {
+    Ok(Some(match node {
+        Expr::Column(column) => find_column_type(column)
+            .ok_or_else(|| internal_datafusion_err!("column {column} has no type"))?,
+        Expr::OuterReferenceColumn(field, _) => field.data_type().clone(),
+        Expr::ScalarSubquery(query) => query.subquery.schema().field(0).data_type().clone(),
+        Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_) => DataType::Boolean,
+        _ if NUMBERED_CALL.is_called_by(node) => {
+            Bound::from_kernel_call(node.clone())?.sql_type.data_type
+        }
+        _ => return Ok(None),
+    }))
 }
 
 /// Makes `call` of a kernel return exactly `data_type`, which may be that of a table's column.

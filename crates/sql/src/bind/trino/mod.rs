@@ -17,6 +17,7 @@ use shoal_core::ErrorKind;
 use shoal_functions::error::wrap_error;
 
 pub(super) use self::lambdas::Environment;
+pub(super) use self::lambdas::close_body;
 use super::expression::functions::count_nodes;
 use super::scope::Clause;
 use super::{Binder, OutputColumn};

@@ -44,7 +44,7 @@ pub(crate) fn eliminate_limit(
 }
 
 /// Returns whether `limit` is `OFFSET 0` alone.
-pub(super) fn is_barrier(limit: &Limit) -> Result<bool> {
+pub(crate) fn is_barrier(limit: &Limit) -> Result<bool> {
     Ok(limit.skip.is_some()
         && matches!(limit.get_skip_type()?, SkipType::Literal(0))
         && matches!(limit.get_fetch_type()?, FetchType::Literal(None)))

@@ -1,0 +1,163 @@
+"""A row filter or a mask holds when its table or column has another name."""
+
+import json
+from collections.abc import Iterator
+from pathlib import Path
+
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from pyiceberg.catalog.sql import SqlCatalog
+from pyiceberg.types import LongType
+
+from support.local_nodes import LocalNodes, run_query
+
+ROWS = pa.table({"tenant": [1, 2], "salary": [101, 987654321]})
+TENANT_FILTER = 'row_filters."hr.staff" = "tenant = 1"'
+SALARY_MASK = 'tables = ["*"], column_masks."hr.staff.salary" = "NULL"'
+
+
+@pytest.fixture
+def nodes(binary_directory, tmp_path) -> Iterator[LocalNodes]:
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        yield nodes
+
+
+def assert_denied(node: dict, sql: str, cause: str) -> None:
+    with pytest.raises(psycopg.errors.InsufficientPrivilege, match=cause):
+        run_query(node, sql, "maria")
+
+
+def create_delta_metadata(table_id: str, physical_names: dict[str, str]) -> dict:
+    """Return the action for a table whose columns have these names in its files."""
+    fields = [
+        {
+            "name": name,
+            "type": "long",
+            "nullable": True,
+            "metadata": {"delta.columnMapping.id": index, "delta.columnMapping.physicalName": it},
+        }
+        for index, (name, it) in enumerate(physical_names.items(), 1)
+    ]
+    metadata = {
+        "id": table_id,
+        "format": {"provider": "parquet", "options": {}},
+        "schemaString": json.dumps({"type": "struct", "fields": fields}),
+        "partitionColumns": [],
+        "configuration": {"delta.columnMapping.mode": "name"},
+    }
+    return {"metaData": metadata}
+
+
+def write_delta_commit(directory: Path, version: int, *actions: dict) -> None:
+    (directory / "_delta_log").mkdir(exist_ok=True)
+    log_path = directory / "_delta_log" / f"{version:020}.json"
+    log_path.write_text("\n".join(map(json.dumps, actions)))
+
+
+def write_table(
+    nodes: LocalNodes, name: str, table_format: str, salary_name: str = "salary"
+) -> Path:
+    """Write `ROWS` as `hr.<name>`, whose file has the salary as `salary_name`."""
+    directory = nodes.directory / "warehouse" / "hr" / name
+    directory.mkdir(parents=True)
+    data_path = directory / "0.parquet"
+    pq.write_table(ROWS.rename_columns(["tenant", salary_name]), data_path)
+    if table_format == "delta":
+        size = data_path.stat().st_size
+        data_file = {"path": data_path.name, "size": size, "partitionValues": {}}
+        write_delta_commit(
+            directory,
+            0,
+            {"protocol": {"minReaderVersion": 2, "minWriterVersion": 5}},
+            create_delta_metadata(name, {"tenant": "tenant", "salary": salary_name}),
+            {"add": data_file | {"modificationTime": 1, "dataChange": True}},
+        )
+    return directory
+
+
+@pytest.mark.parametrize("table_format", ["delta", "parquet"])
+def test_table_is_denied_in_a_second_catalog(nodes, table_format):
+    write_table(nodes, "staff", table_format)
+    url, nodes.catalog_url = nodes.catalog_url, f"lake={nodes.catalog_url}"
+    nodes.write_users(maria=f'tables = ["*.*.*"], {TENANT_FILTER}')
+    node = nodes.start_node(f"--catalog=second={url}")
+    assert_denied(node, "TABLE second.hr.staff", "row filter or a mask")
+    assert run_query(node, "TABLE hr.staff", "maria") == [(1, 101)]
+
+
+@pytest.mark.parametrize("table_format", ["delta", "parquet"])
+def test_table_is_denied_after_a_swap(nodes, table_format):
+    old_directory, new_directory = (write_table(nodes, it, table_format) for it in ["staff", "new"])
+    nodes.write_users(maria=f'tables = ["hr.*"], {TENANT_FILTER}')
+    assert run_query(nodes.start_node(), "TABLE hr.staff", "maria") == [(1, 101)]
+    old_directory.rename(old_directory.with_name("backup"))
+    new_directory.rename(old_directory)
+    for node in [nodes.nodes[0], nodes.start_node()]:
+        assert run_query(node, "TABLE hr.staff", "maria") == [(1, 101)]
+        assert_denied(node, "TABLE hr.backup", "row filter or a mask")
+
+
+def test_only_a_table_without_a_uuid_needs_an_exact_grant(nodes):
+    for name, table_format in {"staff": "delta", "sites": "delta", "grades": "parquet"}.items():
+        write_table(nodes, name, table_format)
+    nodes.write_users(
+        maria=f'tables = ["hr.*"], {TENANT_FILTER}',
+        granted=f'tables = ["hr.*", "hr.grades"], {TENANT_FILTER}',
+        unrestricted='tables = ["hr.*"]',
+    )
+    node = nodes.start_node()
+    assert len(run_query(node, "TABLE hr.sites", "maria")) == 2
+    for user in ["granted", "unrestricted"]:
+        assert len(run_query(node, "TABLE hr.grades", user)) == 2
+    assert_denied(node, "TABLE hr.grades", "needs a grant without a wildcard")
+
+
+@pytest.fixture
+def iceberg_table(nodes):
+    url = f"sqlite:///{nodes.directory}/sqlite"
+    catalog = SqlCatalog("main", uri=url, warehouse=nodes.catalog_url)
+    nodes.catalog_url = url
+    catalog.create_namespace("hr")
+    table = catalog.create_table("hr.staff", ROWS.schema)
+    table.append(ROWS)
+    return table
+
+
+@pytest.mark.parametrize("is_read_first", [True, False])
+def test_replaced_iceberg_column_is_denied_until_it_has_a_mask(nodes, iceberg_table, is_read_first):
+    nodes.write_users(maria=SALARY_MASK)
+    node = nodes.start_node()
+    if is_read_first:
+        assert run_query(node, "SELECT count(salary) FROM hr.staff", "maria") == [(0,)]
+    iceberg_table.update_schema().rename_column("salary", "old_salary").commit()
+    iceberg_table.update_schema().add_column("salary", LongType()).commit()
+    assert_denied(node, "TABLE hr.staff", 'unmasked column "old_salary"')
+    nodes.write_users(maria=f'{SALARY_MASK}, column_masks."hr.staff.old_salary" = "0"')
+    assert run_query(node, "TABLE hr.staff", "maria") == [(1, 0, None), (2, 0, None)]
+
+
+def test_masked_column_is_denied_under_its_name_in_an_earlier_snapshot(nodes, iceberg_table):
+    iceberg_table.update_schema().rename_column("salary", "pay").commit()
+    iceberg_table.update_schema().add_column("wage", LongType()).commit()
+    iceberg_table.append(pa.table({"tenant": [3], "pay": [4], "wage": [5]}))
+    snapshot_id = iceberg_table.current_snapshot().snapshot_id
+    iceberg_table.update_schema().delete_column("wage").commit()
+    iceberg_table.update_schema().rename_column("pay", "wage").commit()
+    nodes.write_users(maria='tables = ["*"], column_masks."hr.staff.wage" = "NULL"')
+    node = nodes.start_node()
+    assert run_query(node, "SELECT count(*), count(wage) FROM hr.staff", "maria") == [(3, 0)]
+    sql = f"SELECT pay FROM hr.staff FOR VERSION AS OF {snapshot_id}"
+    assert_denied(node, sql, 'unmasked column "pay"')
+
+
+@pytest.mark.parametrize("physical_name", ["salary", "col-2"])
+def test_replaced_delta_column_is_denied(nodes, physical_name):
+    directory = write_table(nodes, "staff", "delta", physical_name)
+    nodes.write_users(maria=SALARY_MASK)
+    assert run_query(nodes.start_node(), "TABLE hr.staff", "maria") == [(1, None), (2, None)]
+    physical_names = {"tenant": "tenant", "old_salary": physical_name, "salary": "col-3"}
+    write_delta_commit(directory, 1, create_delta_metadata("staff", physical_names))
+    for node in [nodes.nodes[0], nodes.start_node()]:
+        assert_denied(node, "TABLE hr.staff", 'unmasked column "old_salary"')
