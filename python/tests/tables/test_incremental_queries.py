@@ -61,8 +61,15 @@ INVERTIBLE_PANELS = [
     f"SELECT count(*) {FACTS} AND NOT EXISTS (SELECT FROM {PAYMENTS} WHERE p.id = facts.id)",
     f"SELECT z.target, count(*), sum(id) {CHAIN.format('LEFT JOIN')} WHERE {{range}} GROUP BY 1",
 ]
+#: Most rows have the extreme: the scale of the sum, and the sign of the key.
+TIED_EXTREME_PANELS = [
+    f"SELECT kind, sum(CASE WHEN amount < 300 THEN 1 ELSE 0.0 END) {FACTS} GROUP BY 1",
+    f"SELECT floor(weight / 50000), count(*) {FACTS} AND weight > 0 GROUP BY 1",
+    f"SELECT bool_or(kind > 2), min(kind::int / 4) FILTER (WHERE id % 2 = 0) {FACTS}",
+]
 PANELS = [
     *INVERTIBLE_PANELS,
+    *TIED_EXTREME_PANELS,
     f"SELECT kind, count(*), max(at) FROM {LATEST_ROWS} GROUP BY 1",
     f"SELECT z.target % 9, sum(r.key + h.key) {CHAIN.format('JOIN')} WHERE {{range}} GROUP BY 1",
     f"SELECT h.target, count(*) FROM db.facts LEFT JOIN {PAYMENTS} USING (id)"
@@ -263,6 +270,19 @@ def test_refresh_computes_only_the_changed_rows(wallboard):
         assert 0 < wallboard.measure_refresh(panel, COMPUTED_ROWS) < LARGE_ROW_COUNT / 20, panel
     assert wallboard.sum_metric(UPDATED_CONSUMERS) >= len(INVERTIBLE_PANELS) - 3
     assert wallboard.sum_metric(ANSWERS) == answer_count + len(INVERTIBLE_PANELS)
+
+
+def test_extreme_is_kept_until_its_last_row_is_removed(wallboard):
+    wallboard.steps = (1,)
+    wallboard.refresh_panels(TIED_EXTREME_PANELS)
+    wallboard.apply_change(wallboard.lake.delete_keys)
+    for panel in TIED_EXTREME_PANELS:
+        assert 0 < wallboard.measure_refresh(panel, COMPUTED_ROWS) < LARGE_ROW_COUNT / 20, panel
+
+    is_early = f"at < '{START_TIME + timedelta(minutes=wallboard.minute + 4)}'"
+    extremes = [f"max(({is_early})::int)", f"bool_and(NOT {is_early})"]
+    for _ in range(6):
+        wallboard.refresh_panels([f"SELECT {extreme} {FACTS}" for extreme in extremes])
 
 
 def test_removed_file_with_a_unique_name_is_subtracted_from_the_store(wallboard):

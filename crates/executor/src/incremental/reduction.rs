@@ -7,15 +7,15 @@ use arrow::array::{
     Array, ArrayRef, ArrowNativeTypeOp, AsArray, BooleanArray, BooleanBufferBuilder, ListArray,
     PrimitiveArray, RecordBatch, UInt32Array, downcast_primitive_array,
 };
-use arrow::buffer::OffsetBuffer;
+use arrow::buffer::{BooleanBuffer, OffsetBuffer};
 use arrow::compute::kernels::cmp::{distinct, not_distinct};
-use arrow::compute::{concat_batches, filter, filter_record_batch, not, nullif, take};
+use arrow::compute::{cast, concat_batches, filter, filter_record_batch, not, nullif, take};
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Int64Type, SchemaRef, ToByteSlice};
 use arrow::row::{RowConverter, Rows, SortField};
 use datafusion::common::Result;
 use datafusion::execution::{FunctionRegistry, TaskContext};
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
-use datafusion::physical_expr::expressions::lit;
+use datafusion::physical_expr::expressions::{CastExpr, lit};
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::{StreamExt, TryStreamExt};
@@ -34,9 +34,9 @@ use crate::pool::yielding::yield_between_batches;
 
 /// The root of a stage.
 pub(super) struct Reduction {
-    /// An aggregate also counts the rows of each group, and the values of each sum.
+    /// An aggregate also counts the rows of each group, and has the totals that its `rules` need.
     plan: PlanRef,
-    /// The number of columns without those counts.
+    /// The number of columns without those.
     column_count: usize,
     key_count: usize,
     /// The rule for each column after the keys. A sort has none.
@@ -55,9 +55,21 @@ enum Subtraction {
     FloatSum,
     /// A minimum or maximum is known only if no removed row has it, or if an added one has.
     Extreme,
+    /// The same, of booleans or 32-bit integers. Most rows may have the extreme, as with the scale of a
+    /// `numeric` sum. It is also known if the remaining mean differs from it by under one.
+    TiedExtreme {
+        /// The column that counts the values. The next one has their sum.
+        count_index: usize,
+    },
     /// The elements of an `array_agg` without an order.
     List,
     Unsupported,
+}
+
+impl Subtraction {
+    fn is_extreme(&self) -> bool {
+        matches!(self, Self::Extreme | Self::TiedExtreme { .. })
+    }
 }
 
 impl Reduction {
@@ -72,27 +84,37 @@ impl Reduction {
             return Ok(plan.fetch().map(|_| top_rows));
         };
         let schema = aggregate.input().schema();
-        let (mut counts, mut rules) = (vec![(lit(1_i64), None)], Vec::new());
+        let mut totals = vec![("count", lit(1_i64), None, Subtraction::Count)];
+        let mut rules = Vec::new();
         for (function, condition) in zip(aggregate.aggr_expr(), aggregate.filter_expr()) {
             let mut rule = choose_subtraction(function, column_count)?;
-            if let (Subtraction::Sum { count_index }, [argument]) =
-                (&mut rule, &function.expressions()[..])
-                && (condition.is_some() || argument.nullable(&schema)?)
-            {
-                *count_index += counts.len();
-                counts.push((argument.clone(), condition.clone()));
+            match (&mut rule, &function.expressions()[..]) {
+                (Subtraction::Sum { count_index }, [argument])
+                    if condition.is_some() || argument.nullable(&schema)? =>
+                {
+                    *count_index += totals.len();
+                    totals.push(("count", argument.clone(), condition.clone(), Subtraction::Count));
+                }
+                (Subtraction::TiedExtreme { count_index }, [argument]) => {
+                    *count_index += totals.len();
+                    let sum_rule = Subtraction::Sum { count_index: *count_index };
+                    let term = Arc::new(CastExpr::new(argument.clone(), DataType::Int64, None));
+                    totals.push(("count", term.clone(), condition.clone(), Subtraction::Count));
+                    totals.push(("sum", term, condition.clone(), sum_rule));
+                }
+                _ => {}
             }
             rules.extend(function.state_fields()?.iter().map(|_| rule));
         }
         let key_count = column_count - rules.len();
         let (mut functions, mut filters) =
             (aggregate.aggr_expr().to_vec(), aggregate.filter_expr().to_vec());
-        for (index, (argument, condition)) in counts.into_iter().enumerate() {
-            let count = AggregateExprBuilder::new(context.udaf("count")?, vec![argument]);
+        for (index, (name, argument, condition, rule)) in totals.into_iter().enumerate() {
+            let total = AggregateExprBuilder::new(context.udaf(name)?, vec![argument]);
             functions
-                .push(count.schema(schema.clone()).alias(format!("rows#{index}")).build()?.into());
+                .push(total.schema(schema.clone()).alias(format!("rows#{index}")).build()?.into());
             filters.push(condition);
-            rules.push(Subtraction::Count);
+            rules.push(rule);
         }
         let (group_by, input) = (aggregate.group_expr().clone(), aggregate.input().clone());
         let mode = AggregateMode::Partial;
@@ -109,7 +131,7 @@ impl Reduction {
     /// Returns whether a subtraction is unlikely to fail.
     pub(super) fn is_invertible(&self) -> bool {
         let is_invertible =
-            |rule| !matches!(rule, &Subtraction::Extreme | &Subtraction::Unsupported);
+            |rule: &Subtraction| !rule.is_extreme() && *rule != Subtraction::Unsupported;
         !self.rules.is_empty() && self.rules.iter().all(is_invertible)
     }
 
@@ -160,7 +182,7 @@ impl Reduction {
         }
         let start_index = changed.len();
         changed.extend(added.iter().chain(&removed).flat_map(|batch| rows.hash_keys(batch)));
-        let has_extremes = !removed.is_empty() && self.rules.contains(&Subtraction::Extreme);
+        let has_extremes = !removed.is_empty() && self.rules.iter().any(Subtraction::is_extreme);
         let added_groups = match has_extremes && !added.is_empty() {
             true => Some(self.merge_rows(added.clone(), context).await?),
             false => None,
@@ -236,12 +258,16 @@ impl Reduction {
                     Some(lists) => columns[index] = lists,
                     None => return Ok(None),
                 },
-                Subtraction::Extreme => {
+                Subtraction::Extreme | Subtraction::TiedExtreme { .. } => {
                     let is_removed = not_distinct(&columns[index], operand)?;
                     let mut unknown = is_removed.values() & has_rows.values();
                     if let (Some(added), Some(Some(indices))) = (added, &added_indices) {
                         let added = take(added.column(index), indices, None)?;
                         unknown = &unknown & distinct(&columns[index], &added)?.values();
+                    }
+                    if let Subtraction::TiedExtreme { count_index } = *rule {
+                        let [counts, sums] = [&columns[count_index], &columns[count_index + 1]];
+                        unknown = &unknown & &find_distant_means(&columns[index], counts, sums)?;
                     }
                     if unknown.set_indices().any(|row| operand.is_valid(row)) {
                         return Ok(None);
@@ -254,7 +280,7 @@ impl Reduction {
     }
 }
 
-/// A sum gets the column `count_index`.
+/// A rule that needs a count gets the column `count_index`.
 fn choose_subtraction(function: &AggregateFunctionExpr, count_index: usize) -> Result<Subtraction> {
     let [state] = &function.state_fields()?[..] else { return Ok(Subtraction::Unsupported) };
     let is_exact = state.data_type().is_integer() || state.data_type().is_decimal();
@@ -274,9 +300,29 @@ fn choose_subtraction(function: &AggregateFunctionExpr, count_index: usize) -> R
         {
             Subtraction::List
         }
+        "min" | "max" | "bool_and" | "bool_or"
+            if matches!(state.data_type(), DataType::Boolean | DataType::Int32) =>
+        {
+            Subtraction::TiedExtreme { count_index }
+        }
         "min" | "max" if !state.data_type().is_nested() => Subtraction::Extreme,
         _ => Subtraction::Unsupported,
     })
+}
+
+/// Returns the groups that have no values, or whose mean differs from their bound in `extremes` by at
+/// least one. Each of the others has a value that equals that bound.
+fn find_distant_means(
+    extremes: &ArrayRef,
+    counts: &ArrayRef,
+    sums: &ArrayRef,
+) -> Result<BooleanBuffer> {
+    let extremes = cast(extremes, &DataType::Int64)?;
+    let columns = [&extremes, counts, sums].map(|it| it.as_primitive::<Int64Type>());
+    Ok(BooleanBuffer::collect_bool(extremes.len(), |row| {
+        let [extreme, count, sum] = columns.map(|it| i128::from(it.value(row)));
+        (extreme * count - sum).abs() >= count
+    }))
 }
 
 fn is_zero(counts: &ArrayRef) -> BooleanArray {
