@@ -29,8 +29,9 @@ use crate::{Executor, wrap_error};
 const MAX_FOREGROUND_ROW_COUNT: u64 = 4 << 20;
 /// A row of a new file counts as this many, because it has to be read and decoded.
 const NEW_ROW_WEIGHT: u64 = 4;
-/// A run in the foreground precedes the queries of this period.
-const FOREGROUND_LEAD: Duration = Duration::from_millis(250);
+/// A run in the foreground precedes the queries of this period. If it waited for their backlog, its
+/// driver would time out, and add the query's tasks to that backlog.
+const FOREGROUND_LEAD: Duration = Duration::from_secs(3);
 /// One in the background ranks as a query that arrives this much later. So it ends under overload too,
 /// which it relieves.
 const BACKGROUND_DELAY: Duration = Duration::from_secs(1);
