@@ -17,7 +17,7 @@ groups:
           summary: Over 1% of {{ $labels.class }} queries are refused as busy.
       - alert: ShoalDashboardsFailing
         expr: |
-          sum(rate(shoal_queries_total{class="dashboard", state=~"failed|rejected"}[2m]))
+          sum(rate(shoal_queries_total{class="dashboard", state=~"failed|rejected|abandoned"}[2m]))
             / sum(rate(shoal_queries_total{class="dashboard"}[2m])) > 0.01
         annotations:
           summary: Over 1% of dashboard queries get an error.

@@ -114,6 +114,8 @@ pub struct OutputSummary {
     pub digest: Option<u64>,
     /// The time that the attempt occupied a compute thread.
     pub compute_time: Duration,
+    /// The time for which it loaded its input before it began to compute.
+    pub input_time: Duration,
     /// Set if the consumer reads any this many rows of the stage, as for `LIMIT` without an order.
     /// Once the winning outputs have that many, the other tasks need not run.
     pub row_limit: Option<u64>,

@@ -56,6 +56,8 @@ pub struct AttemptProfile {
     pub output_row_count: u64,
     /// The time that the attempt occupied a compute thread.
     pub compute_micros: u64,
+    /// The time for which it loaded its input before it began to compute.
+    pub input_micros: u64,
     /// The bytes that it wrote to disk.
     pub spilled_bytes: u64,
     /// The most memory that the query had held on `node` when it ended.

@@ -4,21 +4,30 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use shoal_core::{AttemptKind, AttemptOutcome, AttemptProfile, Error, QueryProfile, StageIndex};
 
+use crate::causes::{TimeBreakdown, describe_causes};
 use crate::latency::find_percentile;
 use crate::record::{QueryRecord, count_tasks, select_kind};
+use crate::resources::ImpairedPeriod;
 
 /// A report lists no more attempts than this. Its figures cover all of them.
 const MAX_REPORTED_ATTEMPTS: usize = 5000;
 
+/// A shorter wait before planning is shown as a part of the next step.
+const MIN_QUEUE_STEP_MICROS: u64 = 10_000;
+
 /// Where a query's time went. It displays as the text of `EXPLAIN ANALYZE`.
 ///
-/// All times are microseconds since the start of planning.
+/// All times are microseconds since the statement's arrival.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct QueryReport {
     /// The query's summary.
     pub query: QueryRecord,
     /// Consecutive steps that add up to the query's elapsed time.
     pub(crate) critical_path: Vec<PathStep>,
+    /// Sentences on why the query took its time.
+    pub(crate) causes: Vec<String>,
+    /// The driver's periods that overlap the query.
+    pub(crate) impaired_periods: Vec<ImpairedPeriod>,
     pub(crate) stages: Vec<StageReport>,
     /// If there are too many, the steals, copies and failures, and then the longest of the rest.
     pub(crate) attempts: Vec<AttemptProfile>,
@@ -41,6 +50,8 @@ pub(crate) struct PathStep {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum StepKind {
+    /// Before planning: admission, and forwarding to a peer.
+    Queue,
     Catalog,
     Planning,
     /// From the finished plan to the driver's start. A keyed query waits for its accept record.
@@ -89,13 +100,9 @@ pub(crate) const PERCENTS: [u64; 4] = [50, 90, 99, 100];
 impl QueryReport {
     /// `plans` has the text of each stage's fragment.
     pub(crate) fn new(query: QueryRecord, profile: &QueryProfile, plans: Vec<String>) -> Self {
-        let driver_start = query.elapsed_micros - profile.elapsed_micros;
-        let mut attempts = profile.attempts.clone();
-        for attempt in &mut attempts {
-            attempt.start_micros += driver_start;
-            attempt.end_micros += driver_start;
-        }
-        let critical_path = find_critical_path(&query, profile, &attempts, driver_start);
+        let attempts =
+            profile.attempts.iter().map(|&it| shift_attempt(&query, profile, it)).collect_vec();
+        let critical_path = find_critical_path(&query, profile);
         let by_stage = attempts.iter().copied().into_group_map_by(|attempt| attempt.stage);
         let stages = (0..).zip(&profile.stages).zip(plans).map(|((index, stage), plan)| {
             let attempts = by_stage.get(&index).map_or(&[][..], Vec::as_slice);
@@ -104,15 +111,28 @@ impl QueryReport {
         let stages = stages.collect();
         let attempt_count = attempts.len() as u64;
         let attempts = select_attempts(attempts);
-        Self {
+        let mut report = Self {
             query,
             critical_path,
+            causes: Vec::new(),
+            impaired_periods: Vec::new(),
             stages,
             attempts,
             attempt_count,
             profile_error: None,
             is_elapsed_estimated: false,
-        }
+        };
+        report.update_causes();
+        report
+    }
+
+    /// Call it again once a running query has its usage.
+    pub(crate) fn update_causes(&mut self) {
+        let Self { query, critical_path, stages, .. } = &*self;
+        let breakdown = TimeBreakdown::new(query, critical_path);
+        let reads = stages.iter().map(|stage| stage.reads).sum();
+        self.causes =
+            describe_causes(&breakdown, reads, query.spilled_bytes, query.unpruned_scan.as_deref());
     }
 
     pub(crate) fn without_profile(query: QueryRecord, cause: Error) -> Self {
@@ -120,6 +140,8 @@ impl QueryReport {
         Self {
             query,
             critical_path,
+            causes: Vec::new(),
+            impaired_periods: Vec::new(),
             stages,
             attempts,
             attempt_count,
@@ -161,12 +183,24 @@ fn summarize_stage(plan: String, task_count: u32, attempts: &[AttemptProfile]) -
     }
 }
 
-fn find_critical_path(
+pub(crate) fn measure_breakdown(query: &QueryRecord, profile: &QueryProfile) -> TimeBreakdown {
+    TimeBreakdown::new(query, &find_critical_path(query, profile))
+}
+
+/// Returns `attempt` with times since the statement's arrival.
+fn shift_attempt(
     query: &QueryRecord,
     profile: &QueryProfile,
-    attempts: &[AttemptProfile],
-    driver_start: u64,
-) -> Vec<PathStep> {
+    mut attempt: AttemptProfile,
+) -> AttemptProfile {
+    let driver_start = query.elapsed_micros - profile.elapsed_micros;
+    attempt.start_micros += driver_start;
+    attempt.end_micros += driver_start;
+    attempt
+}
+
+fn find_critical_path(query: &QueryRecord, profile: &QueryProfile) -> Vec<PathStep> {
+    let driver_start = query.elapsed_micros - profile.elapsed_micros;
     let mut path = Vec::new();
     let mut start_micros = 0;
     let mut add_step = |kind, end_micros: u64, attempt| {
@@ -176,13 +210,18 @@ fn find_critical_path(
         }
     };
     if let Some(times) = query.planning {
-        let planned_at = times.catalog_micros + times.planning_micros;
-        add_step(StepKind::Catalog, times.catalog_micros.min(driver_start), None);
+        let pinned_at = times.queue_micros + times.catalog_micros;
+        let planned_at = pinned_at + times.planning_micros;
+        if times.queue_micros >= MIN_QUEUE_STEP_MICROS {
+            add_step(StepKind::Queue, times.queue_micros.min(driver_start), None);
+        }
+        add_step(StepKind::Catalog, pinned_at.min(driver_start), None);
         add_step(StepKind::Planning, planned_at.min(driver_start), None);
     }
     let gap = if query.takeover_count > 0 { StepKind::EarlierDrivers } else { StepKind::Accept };
     add_step(gap, driver_start, None);
-    for attempt in trace_last_attempts(profile, attempts).into_iter().rev() {
+    for attempt in trace_last_attempts(profile).into_iter().rev() {
+        let attempt = shift_attempt(query, profile, attempt);
         add_step(StepKind::Wait, attempt.start_micros, Some(attempt));
         add_step(StepKind::Run, attempt.end_micros, Some(attempt));
     }
@@ -192,9 +231,10 @@ fn find_critical_path(
 }
 
 /// Returns the winner that ended last, then the last winner among its inputs, and so on.
-fn trace_last_attempts(profile: &QueryProfile, attempts: &[AttemptProfile]) -> Vec<AttemptProfile> {
+fn trace_last_attempts(profile: &QueryProfile) -> Vec<AttemptProfile> {
     let find_last = |is_selected: &dyn Fn(&AttemptProfile) -> bool| {
-        let winners = attempts.iter().filter(|attempt| has_won(attempt) && is_selected(attempt));
+        let winners =
+            profile.attempts.iter().filter(|attempt| has_won(attempt) && is_selected(attempt));
         winners.max_by_key(|attempt| attempt.end_micros).copied()
     };
     let find_input = |consumer: &AttemptProfile| {

@@ -19,21 +19,28 @@ const MAX_DETECTION_MICROS: u64 = 30_000_000;
 pub(crate) struct Departure {
     pub(crate) node_id: NodeId,
     pub(crate) peer_address: SocketAddr,
+    pub(crate) zone: Option<String>,
     pub(crate) last_seen_micros: u64,
     pub(crate) has_drained: bool,
     /// Whether its latest queries are missing, because it died together with its successors.
     pub(crate) has_lost_history: bool,
 }
 
-/// The address of each recent member, and the Unix time at which this node last listed it.
+/// The address and the zone of each recent member, and the Unix time at which this node last listed it.
 #[derive(Default)]
-pub(crate) struct RecentMembers(Mutex<HashMap<NodeId, (SocketAddr, u64)>>);
+pub(crate) struct RecentMembers(Mutex<HashMap<NodeId, (SocketAddr, Option<String>, u64)>>);
 
 impl RecentMembers {
-    pub(crate) fn record_members(&self, members: &[(NodeId, SocketAddr)]) {
+    pub(crate) fn record_members(
+        &self,
+        members: &[(NodeId, SocketAddr)],
+        mut zones: HashMap<NodeId, String>,
+    ) {
         let (mut recent, now_micros) = (self.0.lock(), get_unix_micros());
-        recent.extend(members.iter().map(|&(id, address)| (id, (address, now_micros))));
-        recent.retain(|_, (_, listed_micros)| *listed_micros + RETENTION_MICROS > now_micros);
+        recent.extend(
+            members.iter().map(|&(id, address)| (id, (address, zones.remove(&id), now_micros))),
+        );
+        recent.retain(|_, (_, _, listed_micros)| *listed_micros + RETENTION_MICROS > now_micros);
     }
 
     /// Returns the recent members and the nodes of `replicas` that are not among `members`.
@@ -43,18 +50,19 @@ impl RecentMembers {
         replicas: &[Replica],
     ) -> Vec<Departure> {
         let mut departures = HashMap::new();
-        for (&node_id, &(peer_address, last_seen_micros)) in self.0.lock().iter() {
+        for (&node_id, &(peer_address, ref zone, last_seen_micros)) in self.0.lock().iter() {
             let (has_drained, has_lost_history) = (false, true);
             let departure = Departure {
                 node_id,
                 peer_address,
+                zone: zone.clone(),
                 last_seen_micros,
                 has_drained,
                 has_lost_history,
             };
             departures.insert(node_id, departure);
         }
-        for &Replica { node_id, peer_address, has_drained, ref history } in replicas {
+        for &Replica { node_id, peer_address, ref zone, has_drained, ref history } in replicas {
             let last_seen_micros = history.position.unix_micros;
             let is_outdated = (departures.get(&node_id))
                 .is_some_and(|it| it.last_seen_micros > last_seen_micros + MAX_DETECTION_MICROS);
@@ -63,6 +71,7 @@ impl RecentMembers {
                 let departure = Departure {
                     node_id,
                     peer_address,
+                    zone: zone.clone(),
                     last_seen_micros,
                     has_drained,
                     has_lost_history,

@@ -23,6 +23,7 @@ impl Display for QueryReport {
         let nodes = format_count(query.node_count.into(), "node");
         writeln!(formatter, "{compute} of compute on {nodes}")?;
 
+        self.causes.iter().try_for_each(|cause| writeln!(formatter, "  {cause}"))?;
         writeln!(formatter, "Critical path:")?;
         for step in &self.critical_path {
             let micros = step.end_micros - step.start_micros;
@@ -41,6 +42,7 @@ impl Display for PathStep {
             write!(formatter, "stage {}: ", attempt.stage)?;
         }
         formatter.write_str(match self.kind {
+            StepKind::Queue => "queue",
             StepKind::Catalog => "catalog",
             StepKind::Planning => "planning",
             StepKind::Accept => "accept",

@@ -9,17 +9,25 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
-use shoal_core::{AttemptProfile, ErrorKind, NodeId, QueryId, QueryProfile, WorkloadClass};
+use shoal_core::{
+    AttemptProfile, ErrorKind, NodeId, QueryId, QueryProfile, ReadCounts, WorkloadClass,
+};
 use shoal_ledger::{Manifest, QueryHeader, StoreTime, create_query_id, parse_log_days};
 use tokio::sync::{Notify, watch};
 
+use crate::analysis::measure_breakdown;
+use crate::costs::CostTable;
 use crate::latency::{LATENCY_METRIC, LatencySeries, MINUTE_MICROS, RETENTION_MICROS, round_down};
 use crate::record::{QueryRecord, RecordState, get_unix_micros};
 use crate::rejections::{Rejection, RejectionLog, get_rejection_counter};
 use crate::replicas::{HistoryCopy, Position};
+use crate::resources::{ResourceSample, ResourceSeries};
+use crate::trace::{Recipient, StatementTrace};
 
 /// Exceeds the number of queries that one node drives at a time.
 const MAX_DRIVEN_QUERIES: usize = 4096;
+/// A report of a disconnect reaches the driver within this time.
+const MAX_ABANDONMENT_DELAY_MICROS: u64 = 10_000_000;
 /// Wall clocks are more exact than estimates of the store's, unless they differ from those by more
 /// than this. Then those of two drivers disagree.
 const MAX_STORE_CLOCK_ERROR_MICROS: u64 = 2_000_000;
@@ -31,6 +39,8 @@ const EARLY_WRITE_BYTES: usize = MAX_UNLOGGED_BYTES / 4;
 /// The time that a query took before its driver started.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PlanningTimes {
+    /// From the statement's arrival to the start of planning: admission, and forwarding to a peer.
+    pub(crate) queue_micros: u64,
     /// Pinning the snapshots.
     pub(crate) catalog_micros: u64,
     /// The rest: binding, optimising, pruning files and splitting into stages.
@@ -38,9 +48,10 @@ pub struct PlanningTimes {
 }
 
 impl PlanningTimes {
-    /// `total_time` includes `catalog_time`.
-    pub fn new(catalog_time: Duration, total_time: Duration) -> Self {
+    /// `total_time` follows `queue_time`, and includes `catalog_time`.
+    pub fn new(queue_time: Duration, catalog_time: Duration, total_time: Duration) -> Self {
         Self {
+            queue_micros: queue_time.as_micros() as u64,
             catalog_micros: catalog_time.as_micros() as u64,
             planning_micros: total_time.saturating_sub(catalog_time).as_micros() as u64,
         }
@@ -54,6 +65,9 @@ pub struct History {
     pub(crate) log_retention_days: u32,
     pub(crate) get_store_time: Box<dyn Fn() -> StoreTime + Send + Sync>,
     planning_times: Cache<QueryId, PlanningTimes>,
+    traces: Cache<QueryId, StatementTrace>,
+    pub(crate) costs: CostTable,
+    resources: Mutex<ResourceState>,
     /// The highest sample of each long query's compute time.
     sampled_compute_micros: Cache<QueryId, u64>,
     rejections: RejectionLog,
@@ -92,6 +106,14 @@ struct State {
 }
 
 #[derive(Default)]
+struct ResourceState {
+    series: ResourceSeries,
+    last_sample: Option<ResourceSample>,
+    /// What this node's attempts have read since `last_sample`.
+    reads: ReadCounts,
+}
+
+#[derive(Default)]
 struct RecentQueries {
     /// Oldest first.
     queries: VecDeque<Arc<FinishedQuery>>,
@@ -99,8 +121,8 @@ struct RecentQueries {
 }
 
 impl History {
-    /// Recent queries use at most `memory_limit_bytes`, the slowest ones as much again, and rejected
-    /// statements a quarter of it. The query log keeps those statements for `log_retention_days`
+    /// Recent queries use at most `memory_limit_bytes`, the slowest ones and the costs as much again each,
+    /// and rejected statements a quarter of it. The query log keeps those statements for `log_retention_days`
     /// after the end of their day, and with 0 does not get them.
     pub fn new(
         node_id: NodeId,
@@ -115,6 +137,9 @@ impl History {
             log_retention_days,
             get_store_time: Box::new(get_store_time),
             planning_times: Cache::new(MAX_DRIVEN_QUERIES),
+            traces: Cache::new(MAX_DRIVEN_QUERIES),
+            costs: CostTable::new(memory_limit_bytes as usize),
+            resources: Mutex::default(),
             sampled_compute_micros: Cache::new(MAX_DRIVEN_QUERIES),
             rejections: RejectionLog::default(),
             spool_request: Notify::new(),
@@ -124,8 +149,13 @@ impl History {
     }
 
     /// Call it before the query is submitted to the scheduler.
-    pub fn record_planning(&self, query_id: QueryId, times: PlanningTimes) {
+    pub fn record_planning(&self, query_id: QueryId, times: PlanningTimes, trace: &StatementTrace) {
         self.planning_times.insert(query_id, times);
+        trace.set_recipient(Recipient::Scheduler);
+        // The client of a forwarded query may have disconnected while it was planned.
+        if self.traces.peek(&query_id).is_none_or(|it| it.get_abandonment_micros().is_none()) {
+            self.traces.insert(query_id, trace.clone());
+        }
     }
 
     /// Moves what [`Self::record_planning`] has kept to the query's final ID.
@@ -133,6 +163,54 @@ impl History {
         if let Some((_, times)) = self.planning_times.remove(&from) {
             self.planning_times.insert(to, times);
         }
+        if let Some((_, trace)) = self.traces.remove(&from) {
+            self.traces.insert(to, trace);
+        }
+    }
+
+    /// Forgets what [`Self::record_planning`] has kept for a query that the scheduler has refused.
+    pub fn discard_planning(&self, query_id: QueryId) {
+        self.planning_times.remove(&query_id);
+        self.traces.remove(&query_id);
+    }
+
+    /// Adds what an attempt has read that this node ran.
+    pub fn record_reads(&self, reads: ReadCounts) {
+        let mut resources = self.resources.lock();
+        resources.reads = [resources.reads, reads].into_iter().sum();
+    }
+
+    /// Adds the time since the previous sample.
+    pub fn record_sample(&self, sample: ResourceSample) {
+        let ResourceState { series, last_sample, reads } = &mut *self.resources.lock();
+        if let Some(previous) = last_sample.replace(sample) {
+            series.add_sample(get_unix_micros(), &previous, &sample, std::mem::take(reads));
+        }
+    }
+
+    /// Returns the intervals from the one that contains `unix_micros`.
+    pub(crate) fn copy_resources(&self, unix_micros: u64) -> ResourceSeries {
+        self.resources.lock().series.copy_since(unix_micros)
+    }
+
+    /// Counts a query whose client has disconnected after `elapsed`, in place of its outcome.
+    pub(crate) fn abandon_query(&self, query_id: QueryId, class: WorkloadClass, elapsed: Duration) {
+        let create_trace = || {
+            let (state, now_micros) = (self.lock_state(), get_unix_micros());
+            let mut latest = (state.accepted.queries.iter().rev())
+                .take_while(|it| it.ended_at_micros + MAX_ABANDONMENT_DELAY_MICROS > now_micros);
+            let has_ended = latest.any(|query| query.record.query_id == query_id);
+            if has_ended { Err(()) } else { Ok(StatementTrace::new(elapsed)) }
+        };
+        if let Ok(trace) = self.traces.get_or_insert_with(&query_id, create_trace)
+            && let Some(elapsed_micros) = trace.mark_abandoned()
+        {
+            self.count_abandonment(class, elapsed_micros);
+        }
+    }
+
+    pub(crate) fn count_abandonment(&self, class: WorkloadClass, elapsed_micros: u64) {
+        self.lock_state().count_statement(class, RecordState::Abandoned, elapsed_micros);
     }
 
     pub(crate) fn record_compute_time(&self, query_id: QueryId, compute_micros: u64) {
@@ -141,13 +219,31 @@ impl History {
     }
 
     /// Adds a statement that has just failed, and returns its record.
-    pub(crate) fn add_rejection(&self, rejection: &Rejection<'_>) -> QueryRecord {
+    pub(crate) fn add_rejection(
+        &self,
+        rejection: &Rejection<'_>,
+        trace: Option<&StatementTrace>,
+    ) -> QueryRecord {
         self.rejections.report_rejection(rejection);
+        self.add_statement(QueryRecord::from_rejection(rejection, self.node_id), trace)
+    }
+
+    /// Adds a statement that ends without being accepted, because its client has disconnected.
+    pub fn record_dropped_statement(&self, rejection: &Rejection<'_>, trace: &StatementTrace) {
+        let record = QueryRecord::from_rejection(rejection, self.node_id);
+        self.add_statement(QueryRecord { state: RecordState::Abandoned, ..record }, Some(trace));
+    }
+
+    fn add_statement(
+        &self,
+        mut record: QueryRecord,
+        trace: Option<&StatementTrace>,
+    ) -> QueryRecord {
         let (now, days) = ((self.get_store_time)(), self.log_retention_days);
-        let mut record = QueryRecord::from_rejection(rejection, self.node_id);
         record.query_id = create_query_id(rand::random(), now, Duration::ZERO, days);
         record.log_retention_days = parse_log_days(record.query_id).unwrap_or(days);
-        self.add_query(record.clone(), QueryProfile::default());
+        record.abandoned_after_micros = trace.and_then(StatementTrace::get_abandonment_micros);
+        self.add_record(record.clone(), QueryProfile::default(), trace);
         record
     }
 
@@ -189,9 +285,26 @@ impl History {
         self.state.lock().foreign_outcomes.retain(|record| record.query_id != query_id);
     }
 
-    /// The one source of `shoal_queries_total`, the web UI's counts and the query log's rows.
+    /// Adds a query that has an outcome in the ledger.
     pub(crate) fn add_query(&self, record: QueryRecord, profile: QueryProfile) {
+        let query_id = record.query_id;
+        self.add_record(record, profile, self.traces.peek(&query_id).as_ref());
+        self.traces.remove(&query_id);
+    }
+
+    /// The one source of the query log's rows and of the costs. It counts the statement unless `trace`
+    /// shows that its abandonment was counted.
+    fn add_record(
+        &self,
+        mut record: QueryRecord,
+        profile: QueryProfile,
+        trace: Option<&StatementTrace>,
+    ) {
         let QueryRecord { workload_class: class, state: outcome, elapsed_micros, .. } = record;
+        let is_uncounted = trace.is_none_or(StatementTrace::claim_count);
+        record.abandoned_after_micros = trace.and_then(StatementTrace::get_abandonment_micros);
+        let breakdown = measure_breakdown(&record, &profile);
+        let reads = profile.attempts.iter().map(|attempt| attempt.reads).sum();
         let fragment_bytes: usize = profile.stages.iter().map(|stage| stage.fragment.len()).sum();
         let attempt_bytes = profile.attempts.len() * size_of::<AttemptProfile>();
         let record = Arc::new(record);
@@ -208,7 +321,10 @@ impl History {
             ended_at_micros: get_unix_micros(),
         });
         state.query_count += 1;
-        state.latencies.add_query(query.ended_at_micros, class, outcome, elapsed_micros);
+        if is_uncounted {
+            state.count_statement(class, outcome, elapsed_micros);
+        }
+        state.latencies.add_breakdown(query.ended_at_micros, class, breakdown);
         if outcome == RecordState::Succeeded && record.takeover_count > 0 {
             state.latencies.add_takeover(query.ended_at_micros, class);
         }
@@ -224,7 +340,7 @@ impl History {
             false => state.rejected.add_query(query, self.memory_limit_bytes / 4),
         }
         drop(state);
-        get_outcome_counter(class, outcome).increment(1);
+        self.costs.add_query(get_unix_micros(), &record, reads, breakdown);
         if outcome.is_accepted() {
             report_outcome(&record);
         }
@@ -251,6 +367,13 @@ impl History {
             && record.elapsed_micros.abs_diff(store_micros) > MAX_STORE_CLOCK_ERROR_MICROS
         {
             record.elapsed_micros = store_micros.max(profile.elapsed_micros);
+        }
+        let queue_micros = planning.map_or(0, |times| times.queue_micros);
+        record.started_at_micros = record.started_at_micros.saturating_sub(queue_micros);
+        record.elapsed_micros += queue_micros;
+        if let Some(trace) = self.traces.peek(&header.query_id) {
+            record.abandoned_after_micros = trace.get_abandonment_micros();
+            record.unpruned_scan = trace.get_unpruned_scan();
         }
         record
     }
@@ -298,6 +421,7 @@ impl History {
                 unix_micros: get_unix_micros(),
             },
             latencies: state.latencies.copy_since(position.unix_micros),
+            resources: self.copy_resources(position.unix_micros),
             queries: state.list_since(position.query_count).cloned().collect(),
             unlogged: unlogged.collect(),
         }
@@ -362,6 +486,12 @@ impl RecentQueries {
 }
 
 impl State {
+    /// The one source of `shoal_queries_total` and of the web UI's counts.
+    fn count_statement(&mut self, class: WorkloadClass, state: RecordState, elapsed_micros: u64) {
+        self.latencies.add_query(get_unix_micros(), class, state, elapsed_micros);
+        get_outcome_counter(class, state).increment(1);
+    }
+
     fn find_query(&self, query_id: QueryId) -> Option<&Arc<FinishedQuery>> {
         let mut queries = self.accepted.queries.iter().rev().chain(self.slowest.values().flatten());
         queries.find(|query| query.record.query_id == query_id)
@@ -417,10 +547,10 @@ fn get_outcome_counter(class: WorkloadClass, state: RecordState) -> metrics::Cou
 
 /// Prometheus sees no increase in a series that first appears with a value above zero.
 fn register_alert_metrics() {
-    use RecordState::{Cancelled, Failed, Refused, Rejected, Succeeded};
+    use RecordState::{Abandoned, Cancelled, Failed, Refused, Rejected, Succeeded};
     for class in [WorkloadClass::Dashboard, WorkloadClass::Analyst] {
         _ = metrics::histogram!(LATENCY_METRIC, "class" => class.get_name());
-        for state in [Succeeded, Failed, Cancelled, Refused, Rejected] {
+        for state in [Succeeded, Failed, Cancelled, Refused, Rejected, Abandoned] {
             get_outcome_counter(class, state).increment(0);
         }
         for kind in [ErrorKind::Unavailable, ErrorKind::PermissionDenied] {

@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use shoal_core::WorkloadClass;
 
+use crate::causes::TimeBreakdown;
 use crate::record::RecordState;
 
-/// The Prometheus histogram of the time from the start of planning to the durable manifest.
+/// The Prometheus histogram of the time from the arrival of a statement to its durable manifest.
 pub const LATENCY_METRIC: &str = "shoal_query_duration_seconds";
 /// The upper bounds of the buckets of [`LATENCY_METRIC`].
 pub const LATENCY_BUCKETS_SECONDS: &[f64] = &[
@@ -28,12 +29,20 @@ pub(crate) const RETENTION_MICROS: u64 = 60 * MINUTE_MICROS;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct LatencySeries(BTreeMap<(u64, WorkloadClass), Histogram>);
 
+/// A histogram of the latencies that clients saw.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Histogram {
+pub(crate) struct Latencies {
     /// The number of successful queries, by the logarithm of their latency in microseconds.
     counts: BTreeMap<u16, u32>,
-    /// The same for the queries that failed or were cancelled, as by a client's timeout.
+    /// The same for the queries that failed, or that were cancelled or abandoned.
     error_counts: BTreeMap<u16, u32>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Histogram {
+    latencies: Latencies,
+    breakdown: TimeBreakdown,
+    abandonment_count: u32,
     failure_count: u32,
     refusal_count: u32,
     cancellation_count: u32,
@@ -52,11 +61,48 @@ pub(crate) struct PeriodSummary {
     /// The number of busy errors.
     pub(crate) refusal_count: u32,
     pub(crate) cancellation_count: u32,
+    /// The statements whose clients disconnected before the outcome.
+    pub(crate) abandonment_count: u32,
     /// The successful queries that had several drivers. The clients of a dead one got an error.
     pub(crate) takeover_count: u32,
     /// Errors after a long wait raise the quantiles, and quick ones do not lower them.
     pub(crate) p50_micros: Option<u64>,
     pub(crate) p99_micros: Option<u64>,
+}
+
+impl PeriodSummary {
+    pub(crate) fn count_queries(&self) -> u32 {
+        let error_count = self.failure_count + self.refusal_count + self.cancellation_count;
+        self.success_count + error_count + self.abandonment_count
+    }
+}
+
+impl Latencies {
+    /// A refusal has no latency.
+    pub(crate) fn add_latency(&mut self, state: RecordState, elapsed_micros: u64) {
+        let counts = match state {
+            RecordState::Succeeded => &mut self.counts,
+            RecordState::Refused => return,
+            _ => &mut self.error_counts,
+        };
+        let bucket = (elapsed_micros as f64).log(BUCKET_RATIO).ceil() as u16;
+        *counts.entry(bucket).or_default() += 1;
+    }
+
+    pub(crate) fn add_latencies(&mut self, other: &Self) {
+        add_counts(&mut self.counts, &other.counts);
+        add_counts(&mut self.error_counts, &other.error_counts);
+    }
+
+    /// Errors after a long wait raise the result, and quick ones do not lower it.
+    pub(crate) fn find_quantile(&self, percent: u64) -> Option<u64> {
+        let mut all_counts = self.counts.clone();
+        add_counts(&mut all_counts, &self.error_counts);
+        let buckets = [&self.counts, &all_counts].into_iter().filter_map(|counts| {
+            find_percentile(counts.iter().map(|(&bucket, &count)| (bucket.into(), count)), percent)
+        });
+        buckets.max().map(|bucket| BUCKET_RATIO.powi(bucket as i32).round() as u64)
+    }
 }
 
 impl LatencySeries {
@@ -69,17 +115,35 @@ impl LatencySeries {
         elapsed_micros: u64,
     ) {
         let histogram = self.get_histogram(now_micros, class);
-        let bucket = (elapsed_micros as f64).log(BUCKET_RATIO).ceil() as u16;
-        if matches!(state, RecordState::Failed | RecordState::Rejected | RecordState::Cancelled) {
-            *histogram.error_counts.entry(bucket).or_default() += 1;
-        }
+        histogram.latencies.add_latency(state, elapsed_micros);
         match state {
-            RecordState::Succeeded => *histogram.counts.entry(bucket).or_default() += 1,
             RecordState::Failed | RecordState::Rejected => histogram.failure_count += 1,
             RecordState::Refused => histogram.refusal_count += 1,
             RecordState::Cancelled => histogram.cancellation_count += 1,
-            RecordState::Running | RecordState::Planning => {}
+            RecordState::Abandoned => histogram.abandonment_count += 1,
+            RecordState::Succeeded | RecordState::Running | RecordState::Planning => {}
         }
+    }
+
+    /// Adds the critical path of a query that ended at the Unix time `now_micros`.
+    pub(crate) fn add_breakdown(
+        &mut self,
+        now_micros: u64,
+        class: WorkloadClass,
+        breakdown: TimeBreakdown,
+    ) {
+        self.get_histogram(now_micros, class).breakdown += breakdown;
+    }
+
+    /// Returns the sum over the intervals from the Unix time `start_micros`.
+    pub(crate) fn sum_breakdowns(&self, start_micros: u64, class: WorkloadClass) -> TimeBreakdown {
+        let mut sum = TimeBreakdown::default();
+        for (&(start, interval_class), histogram) in &self.0 {
+            if start >= start_micros && interval_class == class {
+                sum += histogram.breakdown;
+            }
+        }
+        sum
     }
 
     /// Notes that a query which succeeded at the Unix time `now_micros` had several drivers.
@@ -143,36 +207,28 @@ impl Histogram {
         self.refusal_count += other.refusal_count;
         self.cancellation_count += other.cancellation_count;
         self.takeover_count += other.takeover_count;
-        add_counts(&mut self.counts, &other.counts);
-        add_counts(&mut self.error_counts, &other.error_counts);
+        self.abandonment_count += other.abandonment_count;
+        self.breakdown += other.breakdown;
+        self.latencies.add_latencies(&other.latencies);
     }
 
     fn count_queries(&self) -> u32 {
         let error_count = self.failure_count + self.refusal_count + self.cancellation_count;
-        self.counts.values().sum::<u32>() + error_count
+        self.latencies.counts.values().sum::<u32>() + error_count + self.abandonment_count
     }
 
     fn create_summary(&self, start_micros: u64, workload_class: WorkloadClass) -> PeriodSummary {
-        let get_bound = |bucket: u16| BUCKET_RATIO.powi(bucket.into()).round() as u64;
-        let mut all_counts = self.counts.clone();
-        add_counts(&mut all_counts, &self.error_counts);
-        let find_quantile = |percent| {
-            let quantiles = [&self.counts, &all_counts].into_iter().filter_map(|counts| {
-                let samples = counts.iter().map(|(&bucket, &count)| (get_bound(bucket), count));
-                find_percentile(samples, percent)
-            });
-            quantiles.max()
-        };
         PeriodSummary {
             start_micros,
             workload_class,
-            success_count: self.counts.values().sum(),
+            success_count: self.latencies.counts.values().sum(),
             failure_count: self.failure_count,
             refusal_count: self.refusal_count,
             cancellation_count: self.cancellation_count,
             takeover_count: self.takeover_count,
-            p50_micros: find_quantile(50),
-            p99_micros: find_quantile(99),
+            abandonment_count: self.abandonment_count,
+            p50_micros: self.latencies.find_quantile(50),
+            p99_micros: self.latencies.find_quantile(99),
         }
     }
 }

@@ -6,8 +6,12 @@
 //! any of this, and no answer depends on it.
 
 mod analysis;
+mod capacity;
+mod causes;
+mod costs;
 mod departures;
 mod explain;
+mod fingerprint;
 mod history;
 mod latency;
 mod log_files;
@@ -22,12 +26,16 @@ mod query_log;
 mod record;
 mod rejections;
 mod replicas;
+mod resources;
 mod tables;
 #[cfg(test)]
 mod tests;
+mod trace;
 mod usage;
 
 pub use analysis::QueryReport;
+pub use causes::UnprunedScan;
+pub use costs::{CostDimension, CostRanking, CostSelection};
 pub use history::{History, PlanningTimes};
 pub use latency::{LATENCY_BUCKETS_SECONDS, LATENCY_METRIC};
 pub use log_manifests::ManifestLogger;
@@ -38,4 +46,9 @@ pub use planning::PlanningGuard;
 pub use query_log::{LogLedger, QueryLog};
 pub use record::{DrivenQuery, QueryRecord, Statement, truncate_application_name};
 pub use rejections::Rejection;
-pub use tables::{create_empty_log_batch, create_node_batch, create_query_batch};
+pub use resources::{ResourceSample, SAMPLE_INTERVAL};
+pub use tables::{
+    create_capacity_batch, create_cost_batch, create_empty_log_batch, create_node_batch,
+    create_query_batch, create_resource_batch,
+};
+pub use trace::StatementTrace;

@@ -16,15 +16,19 @@ use futures::future::join_all;
 use itertools::Itertools;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shoal_core::{Error, ErrorKind, Grants, NodeId, QueryId, QueryProfile, QueryUsage, Result};
+use shoal_core::{
+    Error, ErrorKind, Grants, NodeId, QueryId, QueryProfile, QueryUsage, Result, WorkloadClass,
+};
 use shoal_ledger::Manifest;
 
+use crate::costs::CostSelection;
 use crate::departures::{Departure, RecentMembers};
 use crate::latency::LatencySeries;
 use crate::overview::{QueryLists, abbreviate_record};
 use crate::planning::PlannedStatements;
 use crate::record::RecordState;
-use crate::replicas::{Position, Replica, ReplicaStore};
+use crate::replicas::{Position, Replica, ReplicaStore, list_successors};
+use crate::resources::ResourceSeries;
 use crate::usage::sum_accounts;
 use crate::{DrivenQuery, History, NodeRecord, NodeStatus, QueryRecord, QueryReport};
 
@@ -42,6 +46,9 @@ const DRIVER_TIMEOUT: Duration = Duration::from_secs(5);
 pub trait MonitoredNode: Send + Sync {
     /// Returns the live members, this node included, sorted by ID.
     fn list_members(&self) -> Vec<(NodeId, SocketAddr)>;
+
+    /// Returns the zone of each live member that has one.
+    fn list_zones(&self) -> HashMap<NodeId, String>;
 
     /// Returns the address at which peers reach this node.
     fn get_peer_address(&self) -> SocketAddr;
@@ -83,6 +90,9 @@ pub(crate) enum Request {
     StoreReplica(Replica),
     FindReplica(NodeId),
     CountOutcome(Box<QueryRecord>),
+    AbandonQuery { query_id: QueryId, class: WorkloadClass, elapsed: Duration },
+    CancelPlanning { owner: Option<String>, query_id: QueryId },
+    GroupCosts { owner: Option<String>, selection: CostSelection, start_micros: u64, limit: usize },
 }
 
 /// The reply to [`Request::ListQueries`] and [`Request::GetOverview`].
@@ -90,6 +100,7 @@ pub(crate) enum Request {
 struct MemberState {
     status: NodeStatus,
     latencies: LatencySeries,
+    resources: ResourceSeries,
     queries: Vec<Arc<QueryRecord>>,
     accounts: Vec<(QueryId, QueryUsage)>,
     replica_positions: HashMap<NodeId, Position>,
@@ -101,6 +112,8 @@ pub(crate) struct ClusterState {
     pub(crate) nodes: Vec<NodeRecord>,
     pub(crate) departures: Vec<Departure>,
     pub(crate) latencies: LatencySeries,
+    /// Each node with its zone.
+    pub(crate) resources: Vec<(NodeId, Option<String>, ResourceSeries)>,
     pub(crate) queries: Vec<Arc<QueryRecord>>,
 }
 
@@ -130,7 +143,7 @@ impl Monitor {
     pub async fn list_nodes(&self) -> Vec<NodeRecord> {
         let members = self.node.list_members();
         let statuses = self.ask_members(&collect_ids(&members), &Request::GetStatus).await;
-        create_node_records(&members, statuses)
+        create_node_records(&members, self.node.list_zones(), statuses)
     }
 
     /// Returns the running and recent queries, newest first.
@@ -162,16 +175,19 @@ impl Monitor {
         let replicas = self.fetch_absent_replicas(&holders).await;
 
         let statuses = replies.iter().map(|reply| Some(reply.as_ref()?.status.clone()));
-        let nodes = create_node_records(&members, statuses);
+        let nodes = create_node_records(&members, self.node.list_zones(), statuses);
         let departures = self.recent_members.list_departures(&members, &replicas);
         let mut state = ClusterState { nodes, departures, ..ClusterState::default() };
         let mut totals =
             sum_accounts(replies.iter().flatten().flat_map(|it| &it.accounts).copied());
-        for MemberState { latencies, queries, .. } in replies.into_iter().flatten() {
+        for (node, reply) in state.nodes.iter().zip(replies) {
+            let Some(MemberState { latencies, resources, queries, .. }) = reply else { continue };
+            state.resources.push((node.node_id, node.zone.clone(), resources));
             state.latencies.add_series(&latencies);
             state.queries.extend(queries);
         }
-        for Replica { history, .. } in replicas {
+        for Replica { node_id, zone, history, .. } in replicas {
+            state.resources.push((node_id, zone, history.resources));
             state.latencies.add_series(&history.latencies);
             state.queries.extend(history.queries.into_iter().filter(|it| it.is_visible(owner)));
         }
@@ -203,21 +219,25 @@ impl Monitor {
         if report.query.state == RecordState::Running {
             let mut totals = self.fetch_usage(&self.list_member_ids()).await;
             report.query.set_usage(totals.remove(&query_id).unwrap_or_default());
+            report.update_causes();
         }
         Ok(report)
     }
 
     /// Returns what is known of a finished query whose profile could not be fetched, for `cause`.
     /// Without a replica of its record, its end is `written_at_micros`, the time of `manifest`.
-    pub fn create_outcome_report(
+    pub async fn create_outcome_report(
         &self,
         manifest: &Manifest,
         written_at_micros: u64,
         cause: Error,
     ) -> QueryReport {
         let Manifest { header, driver, .. } = manifest;
-        let mut records =
-            self.replicas.find_replica(*driver).into_iter().flat_map(|it| it.history.queries);
+        let successors = list_successors(&self.list_member_ids(), *driver).collect_vec();
+        let replicas =
+            self.ask_members::<Option<Replica>>(&successors, &Request::FindReplica(*driver)).await;
+        let replicas = replicas.into_iter().flatten().chain([self.replicas.find_replica(*driver)]);
+        let mut records = replicas.flatten().flat_map(|replica| replica.history.queries);
         let record = records.find(|record| record.query_id == header.query_id);
         let is_elapsed_estimated = record.is_none();
         let record = record.map(Arc::unwrap_or_clone);
@@ -248,6 +268,7 @@ impl Monitor {
                 let listed = QueryLists::new(state.queries, limit).into_records();
                 state.queries = listed.into_iter().map(abbreviate_record).collect();
                 state.latencies = self.history.get_latencies();
+                state.resources = self.history.copy_resources(0);
                 encode_message(&state)
             }
             Request::FindRecord(query_id) => {
@@ -257,7 +278,13 @@ impl Monitor {
                 let report = self.find_local(query_id).await?.map(|(record, profile)| {
                     let fragments = profile.stages.iter().map(|stage| &stage.fragment);
                     let plans = fragments.map(|it| self.node.format_fragment(it)).collect();
-                    QueryReport::new(record, &profile, plans)
+                    let resources = self.history.copy_resources(record.started_at_micros);
+                    let mut impaired_periods =
+                        resources.list_impaired_periods(self.history.get_node_id());
+                    impaired_periods.retain(|it| {
+                        it.start_micros < record.started_at_micros + record.elapsed_micros
+                    });
+                    QueryReport { impaired_periods, ..QueryReport::new(record, &profile, plans) }
                 });
                 encode_message(&report)
             }
@@ -270,6 +297,21 @@ impl Monitor {
             Request::CountOutcome(record) => {
                 self.history.add_query(*record, QueryProfile::default());
                 encode_message(&())
+            }
+            Request::AbandonQuery { query_id, class, elapsed } => {
+                self.history.abandon_query(query_id, class, elapsed);
+                encode_message(&())
+            }
+            Request::CancelPlanning { owner, query_id } => {
+                encode_message(&self.planned.cancel_statement(owner.as_deref(), query_id))
+            }
+            Request::GroupCosts { owner, selection, start_micros, limit } => {
+                // It may take tens of milliseconds.
+                let history = Arc::clone(&self.history);
+                let groups = tokio::task::spawn_blocking(move || {
+                    history.costs.group_costs(owner.as_deref(), &selection, start_micros, limit)
+                });
+                encode_message(&groups.await.map_err(|error| Error::internal(error.to_string()))?)
             }
             Request::StoreUnlogged(record) => {
                 self.history.adopt_unlogged([record]);
@@ -348,6 +390,7 @@ impl Monitor {
         Ok(MemberState {
             status,
             latencies: LatencySeries::default(),
+            resources: ResourceSeries::default(),
             queries: records.filter(|record| record.is_visible(owner)).map(Arc::new).collect(),
             accounts: self.node.list_usage(),
             replica_positions: self.replicas.list_positions(),
@@ -380,10 +423,15 @@ fn collect_ids(members: &[(NodeId, SocketAddr)]) -> Vec<NodeId> {
 
 fn create_node_records(
     members: &[(NodeId, SocketAddr)],
+    mut zones: HashMap<NodeId, String>,
     statuses: impl IntoIterator<Item = Option<NodeStatus>>,
 ) -> Vec<NodeRecord> {
-    let create_record =
-        |(&(node_id, peer_address), status)| NodeRecord { node_id, peer_address, status };
+    let create_record = |(&(node_id, peer_address), status)| NodeRecord {
+        node_id,
+        peer_address,
+        zone: zones.remove(&node_id),
+        status,
+    };
     members.iter().zip(statuses).map(create_record).collect()
 }
 

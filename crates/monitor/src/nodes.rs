@@ -12,6 +12,8 @@ pub struct NodeRecord {
     pub node_id: NodeId,
     /// Where peers reach it.
     pub peer_address: SocketAddr,
+    /// Its `--zone`.
+    pub zone: Option<String>,
     /// `None` if it did not answer in time.
     pub status: Option<NodeStatus>,
 }

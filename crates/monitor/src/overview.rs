@@ -7,10 +7,12 @@ use itertools::Itertools;
 use serde::Serialize;
 use shoal_core::{Grants, NodeId};
 
+use crate::capacity::Capacity;
 use crate::departures::Departure;
 use crate::latency::{INTERVAL_MICROS, MINUTE_MICROS, PeriodSummary, RETENTION_MICROS, round_down};
 use crate::monitor::{ClusterState, Request, remove_duplicates};
 use crate::record::{get_unix_micros, truncate_text};
+use crate::resources::{ImpairedPeriod, ZoneInterval, sum_by_zone};
 use crate::{Monitor, NodeRecord, QueryRecord};
 
 /// The length of each of the [`QueryLists`].
@@ -34,6 +36,10 @@ pub struct Overview {
     /// The intervals that overlap the last 60 s.
     pub(crate) last_minute: Vec<PeriodSummary>,
     pub(crate) last_hour: Vec<PeriodSummary>,
+    pub(crate) resources: Vec<ZoneInterval>,
+    /// Latest first.
+    pub(crate) impaired_periods: Vec<ImpairedPeriod>,
+    pub(crate) capacity: Capacity,
     #[serde(flatten)]
     pub(crate) queries: QueryLists,
 }
@@ -44,7 +50,7 @@ pub(crate) struct QueryLists {
     pub(crate) running: Vec<Arc<QueryRecord>>,
     /// The queries with an outcome in the ledger, newest first.
     pub(crate) recent: Vec<Arc<QueryRecord>>,
-    /// The queries and statements with an error, newest first.
+    /// The queries and statements with an error or without a client, newest first.
     pub(crate) errors: Vec<Arc<QueryRecord>>,
     /// Dashboard queries, slowest first.
     pub(crate) slowest: Vec<Arc<QueryRecord>>,
@@ -62,7 +68,10 @@ impl QueryLists {
         Self {
             running: select_largest(|it| !it.state.is_finished(), |it| it.elapsed_micros),
             recent: select_largest(|it| it.state.is_finished() && it.state.is_accepted(), get_end),
-            errors: select_largest(|it| it.error.is_some(), get_end),
+            errors: select_largest(
+                |it| it.error.is_some() || it.abandoned_after_micros.is_some(),
+                get_end,
+            ),
             slowest: select_largest(QueryRecord::has_dashboard_latency, |it| it.elapsed_micros),
         }
     }
@@ -90,7 +99,7 @@ impl Monitor {
         let limit = self.compute_share(SHARE_FACTOR * LIST_LENGTH).clamp(SHARE_FACTOR, LIST_LENGTH);
         let request =
             Request::GetOverview { owner: grants.get_visible_owner().map(Into::into), limit };
-        let ClusterState { nodes, mut departures, mut latencies, queries } =
+        let ClusterState { nodes, mut departures, mut latencies, resources, queries } =
             self.collect_state(&request, grants).await;
         departures.sort_unstable_by_key(|departure| Reverse(departure.last_seen_micros));
         let now_micros = get_unix_micros();
@@ -99,7 +108,9 @@ impl Monitor {
             let first_start = round_down(now_micros.saturating_sub(micros), INTERVAL_MICROS);
             latencies.summarize_periods(|start| (start >= first_start).then_some(first_start))
         };
-        Overview {
+        let periods =
+            resources.iter().flat_map(|(id, _, series)| series.list_impaired_periods(*id));
+        let mut overview = Overview {
             node_id: self.history.get_node_id(),
             now_micros,
             dashboard_objective_micros: self.dashboard_objective.as_micros() as u64,
@@ -110,7 +121,15 @@ impl Monitor {
             minutes: latencies.summarize_periods(|start| Some(round_down(start, MINUTE_MICROS))),
             last_minute: summarize_last(MINUTE_MICROS),
             last_hour: summarize_last(RETENTION_MICROS),
+            resources: sum_by_zone(
+                resources.iter().map(|(_, zone, it)| (zone.as_ref(), it)),
+                now_micros,
+            ),
+            impaired_periods: periods.k_largest_by_key(LIST_LENGTH, |it| it.end_micros).collect(),
+            capacity: Capacity::default(),
             queries: QueryLists::new(queries.into_iter().map(abbreviate_record), LIST_LENGTH),
-        }
+        };
+        overview.capacity = Capacity::new(&overview, &latencies);
+        overview
     }
 }

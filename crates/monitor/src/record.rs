@@ -11,7 +11,8 @@ use shoal_core::{
 };
 use shoal_ledger::{Manifest, Outcome, QueryHeader};
 
-use crate::{PlanningTimes, Rejection};
+use crate::fingerprint::SqlFingerprint;
+use crate::{PlanningTimes, Rejection, UnprunedScan};
 
 /// Longer SQL and error messages are truncated. The query's manifest has the full text.
 const MAX_TEXT_BYTES: usize = 8 << 10;
@@ -42,14 +43,21 @@ pub struct QueryRecord {
     pub(crate) workload_class: WorkloadClass,
     pub(crate) state: RecordState,
     pub(crate) sql: String,
+    /// `None` while the statement is being planned.
+    pub(crate) fingerprint: Option<SqlFingerprint>,
+    pub(crate) unpruned_scan: Option<Arc<UnprunedScan>>,
+    /// Whether it waits for the outcome of an identical query, and runs no task.
+    pub(crate) is_follower: bool,
     pub(crate) tables: Vec<String>,
     /// What a reader of the error's message needs.
     pub(crate) required_grants: RequiredGrants,
     pub(crate) driver: NodeId,
     /// Unix time, by the clock of the node that planned the query.
     pub(crate) started_at_micros: u64,
-    /// From the start of planning to the durable manifest, or to the present.
+    /// From the statement's arrival to the durable manifest, or to the present.
     pub(crate) elapsed_micros: u64,
+    /// How long the client waited, if it disconnected before the outcome.
+    pub(crate) abandoned_after_micros: Option<u64>,
     /// `None` if another node planned the query.
     pub(crate) planning: Option<PlanningTimes>,
     /// From the end of the last attempt to the durable manifest. `None` unless it succeeded.
@@ -92,13 +100,15 @@ pub(crate) enum RecordState {
     Refused,
     /// It got another error that is no outcome in the ledger, which does not know its ID.
     Rejected,
+    /// Its client disconnected before it was accepted. The ledger does not know its ID.
+    Abandoned,
     /// It is not accepted yet. Only the overview lists it.
     Planning,
 }
 
 impl RecordState {
     pub(crate) fn is_accepted(self) -> bool {
-        !matches!(self, Self::Refused | Self::Rejected | Self::Planning)
+        !matches!(self, Self::Refused | Self::Rejected | Self::Abandoned | Self::Planning)
     }
 
     pub(crate) fn is_finished(self) -> bool {
@@ -113,6 +123,7 @@ impl RecordState {
             Self::Cancelled => "cancelled",
             Self::Refused => "refused",
             Self::Rejected => "rejected",
+            Self::Abandoned => "abandoned",
             Self::Planning => "planning",
         }
     }
@@ -143,6 +154,9 @@ impl QueryRecord {
             workload_class: header.priority.class,
             state: RecordState::Running,
             sql: truncate_text(&header.sql, MAX_TEXT_BYTES),
+            fingerprint: Some(SqlFingerprint::new(&header.sql)),
+            unpruned_scan: None,
+            is_follower: header.followed_key.is_some() && attempts.is_empty(),
             tables: header
                 .tables
                 .iter()
@@ -152,6 +166,7 @@ impl QueryRecord {
             driver,
             started_at_micros,
             elapsed_micros: elapsed_micros.max(profile.elapsed_micros),
+            abandoned_after_micros: None,
             planning,
             commit_micros: None,
             compute_micros: winners().map(|attempt| attempt.compute_micros).sum(),
@@ -194,6 +209,7 @@ impl QueryRecord {
             started_at_micros: get_unix_micros().saturating_sub(elapsed_micros),
             elapsed_micros,
             group: group.cloned(),
+            fingerprint: Some(SqlFingerprint::new(sql)),
             error: Some(truncate_error(error)),
             ..Self::from_statement(
                 &Statement { user, application_name, class, sql },
@@ -217,11 +233,15 @@ impl QueryRecord {
             workload_class: statement.class,
             state,
             sql: truncate_text(statement.sql, MAX_TEXT_BYTES),
+            fingerprint: None,
+            unpruned_scan: None,
+            is_follower: false,
             tables: Vec::new(),
             required_grants: RequiredGrants::default(),
             driver: node_id,
             started_at_micros: get_unix_micros(),
             elapsed_micros: 0,
+            abandoned_after_micros: None,
             planning: None,
             commit_micros: None,
             compute_micros: 0,
@@ -278,6 +298,14 @@ impl QueryRecord {
     /// Withholds the error's message unless `grants` still allow what the query read.
     pub fn redact_error(&mut self, grants: &Grants) {
         self.error = self.error.as_ref().map(|it| grants.redact_error(it, &self.required_grants));
+    }
+
+    /// Returns how the statement ended for its client, and after how many microseconds.
+    pub(crate) fn get_client_outcome(&self) -> (RecordState, u64) {
+        match self.abandoned_after_micros {
+            Some(elapsed_micros) => (RecordState::Abandoned, elapsed_micros),
+            None => (self.state, self.elapsed_micros),
+        }
     }
 
     /// Returns whether the query can be among the slowest dashboard queries.

@@ -9,9 +9,9 @@ use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, WorkloadClass};
 use tokio::time::sleep;
 
-use crate::Monitor;
 use crate::monitor::Request;
 use crate::replicas::list_successors;
+use crate::{Monitor, StatementTrace};
 
 /// The longest that an error waits for a second copy of its record.
 const COPY_TIMEOUT: Duration = Duration::from_millis(100);
@@ -41,8 +41,12 @@ pub struct Rejection<'a> {
 impl Monitor {
     /// Adds a statement that has just failed at this node. Unless the error is the busy error, it
     /// returns once a peer or the store has the record, or after 100 ms.
-    pub async fn record_rejection(&self, rejection: &Rejection<'_>) {
-        let record = self.history.add_rejection(rejection);
+    pub async fn record_rejection(
+        &self,
+        rejection: &Rejection<'_>,
+        trace: Option<&StatementTrace>,
+    ) {
+        let record = self.history.add_rejection(rejection, trace);
         if rejection.error.kind == ErrorKind::Busy || record.log_retention_days == 0 {
             return;
         }

@@ -20,6 +20,7 @@ use crate::latency::{LatencySeries, RETENTION_MICROS};
 use crate::monitor::Request;
 use crate::overview::{LIST_LENGTH, QueryLists, abbreviate_record};
 use crate::record::get_unix_micros;
+use crate::resources::ResourceSeries;
 use crate::{Monitor, QueryRecord};
 
 pub(crate) const REPLICATION_INTERVAL: Duration = Duration::from_secs(1);
@@ -46,6 +47,7 @@ pub(crate) struct Position {
 pub(crate) struct HistoryCopy {
     pub(crate) position: Position,
     pub(crate) latencies: LatencySeries,
+    pub(crate) resources: ResourceSeries,
     pub(crate) queries: Vec<Arc<QueryRecord>>,
     /// By sequence number.
     pub(crate) unlogged: BTreeMap<u64, Arc<QueryRecord>>,
@@ -56,6 +58,7 @@ pub(crate) struct HistoryCopy {
 pub(crate) struct Replica {
     pub(crate) node_id: NodeId,
     pub(crate) peer_address: SocketAddr,
+    pub(crate) zone: Option<String>,
     pub(crate) has_drained: bool,
     pub(crate) history: HistoryCopy,
 }
@@ -66,6 +69,7 @@ impl Replica {
         let history = &mut self.history;
         history.position = history.position.max(other.position);
         history.latencies.merge_copy(other.latencies);
+        history.resources.merge_copy(other.resources);
         history.queries.extend(other.queries);
         history.unlogged.extend(other.unlogged);
         history.remove_excess();
@@ -76,6 +80,7 @@ impl HistoryCopy {
     /// Keeps what the first page can show to an admin and to each user, and what the query log lacks.
     fn remove_excess(&mut self) {
         self.latencies.remove_expired(self.position.unix_micros);
+        self.resources.remove_expired(self.position.unix_micros);
         let listed = QueryLists::new(self.queries.iter().cloned(), LIST_LENGTH).into_records();
         let by_user = self.queries.drain(..).into_group_map_by(|record| record.user.clone());
         let length = (USER_ROW_COUNT / by_user.len().max(1)).clamp(1, LIST_LENGTH);
@@ -136,7 +141,7 @@ impl Monitor {
         let mut confirmations = Confirmations::new();
         loop {
             sleep(REPLICATION_INTERVAL).await;
-            self.recent_members.record_members(&self.node.list_members());
+            self.recent_members.record_members(&self.node.list_members(), self.node.list_zones());
             let replication = self.send_replicas(&confirmations, false);
             (confirmations, ()) = tokio::join!(replication, self.send_foreign_outcomes());
         }
@@ -196,7 +201,8 @@ impl Monitor {
         let mut history = self.history.copy_since(confirmed);
         history.remove_excess();
         let (node_id, peer_address) = (self.history.get_node_id(), self.node.get_peer_address());
-        Replica { node_id, peer_address, has_drained, history }
+        let zone = self.node.list_zones().remove(&node_id);
+        Replica { node_id, peer_address, zone, has_drained, history }
     }
 
     /// Takes over the replicated records that nodes other than `live_ids` have not logged.

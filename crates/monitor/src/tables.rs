@@ -9,7 +9,8 @@ use arrow::datatypes::{DataType, Field, Schema};
 use shoal_core::split_user_name;
 
 use crate::log_files::PARTITION_COLUMN;
-use crate::{NodeRecord, NodeStatus, QueryRecord};
+use crate::resources::ResourceUse;
+use crate::{CostRanking, NodeRecord, NodeStatus, Overview, QueryRecord};
 
 /// Returns the rows of `system.queries`. The schema does not depend on `records`.
 pub fn create_query_batch(records: &[Arc<QueryRecord>]) -> RecordBatch {
@@ -61,6 +62,8 @@ fn list_logged_columns(records: &[Arc<QueryRecord>]) -> impl Iterator<Item = Nam
         ("read_bytes", table.collect_counts(|it| Some(it.read_bytes))),
         ("output_bytes", table.collect_counts(|it| Some(it.output_bytes))),
         ("spilled_bytes", table.collect_counts(|it| Some(it.spilled_bytes))),
+        ("fingerprint", table.collect_text(|it| it.fingerprint)),
+        ("abandoned_after_ms", table.collect_millis(|it| it.abandoned_after_micros)),
     ])
 }
 
@@ -89,6 +92,63 @@ pub fn create_node_batch(records: &[NodeRecord]) -> RecordBatch {
         ("cpu_seconds", Arc::new(Float64Array::from_iter(cpu_seconds))),
         ("memory_bytes", collect_counts(|status| status.memory_bytes)),
         ("memory_limit_bytes", collect_counts(|status| status.memory_limit_bytes)),
+        ("zone", table.collect_text(|it| it.zone.as_ref())),
+    ])
+}
+
+/// Returns the rows of `system.costs`. The schema does not depend on `rankings`.
+pub fn create_cost_batch(rankings: &[CostRanking]) -> RecordBatch {
+    let rows = rankings.iter().flat_map(|ranking| ranking.rows.iter().map(|row| (ranking.by, row)));
+    let rows: Vec<_> = rows.collect();
+    let table = Columns(&rows);
+    create_batch([
+        ("dimension", table.collect_text(|(dimension, _)| Some(dimension.get_name()))),
+        ("name", table.collect_text(|(_, it)| it.name.as_ref())),
+        ("query", table.collect_text(|(_, it)| it.sql.as_ref())),
+        ("query_count", table.collect_counts(|(_, it)| Some(it.query_count))),
+        ("error_count", table.collect_counts(|(_, it)| Some(it.error_count))),
+        ("compute_ms", table.collect_millis(|(_, it)| Some(it.compute_micros))),
+        ("read_bytes", table.collect_counts(|(_, it)| Some(it.read_bytes))),
+        ("store_bytes", table.collect_counts(|(_, it)| Some(it.store_bytes))),
+        ("p50_ms", table.collect_millis(|(_, it)| it.p50_micros)),
+        ("p99_ms", table.collect_millis(|(_, it)| it.p99_micros)),
+        ("slowest_query_id", table.collect_text(|(_, it)| it.slowest_query_id)),
+        ("causes", table.collect_text(|(_, it)| Some(it.causes.join(" ")))),
+    ])
+}
+
+/// Returns the rows of `system.resources`, or without an `overview` only its schema.
+pub fn create_resource_batch(overview: Option<&Overview>) -> RecordBatch {
+    let intervals = overview.map_or(&[][..], |overview| &overview.resources);
+    let table = Columns(intervals);
+    let collect_means = |get_mean: fn(&ResourceUse) -> f32| -> ArrayRef {
+        let means = intervals.iter().map(|interval| f64::from(get_mean(&interval.resources)));
+        Arc::new(Float64Array::from_iter_values(means.map(|mean| (1e3 * mean).round() / 1e3)))
+    };
+    create_batch([
+        ("started_at", table.collect_times(|it| Some(it.start_micros))),
+        ("zone", table.collect_text(|it| it.zone.as_ref())),
+        ("node_count", collect_means(|it| it.node_count)),
+        ("thread_count", collect_means(|it| it.thread_count)),
+        ("used_core_count", collect_means(|it| it.used_core_count)),
+        ("demand_thread_count", collect_means(|it| it.demand_thread_count)),
+        ("cached_bytes", collect_means(|it| it.cached_bytes)),
+        ("cache_capacity_bytes", collect_means(|it| it.cache_capacity_bytes)),
+        ("memory_bytes_per_second", collect_means(|it| it.memory_read_rate)),
+        ("disk_bytes_per_second", collect_means(|it| it.disk_read_rate)),
+        ("store_bytes_per_second", collect_means(|it| it.store_read_rate)),
+        ("reloaded_bytes_per_second", collect_means(|it| it.reload_rate)),
+    ])
+}
+
+/// Returns the row of `system.capacity`, or without an `overview` only its schema.
+pub fn create_capacity_batch(overview: Option<&Overview>) -> RecordBatch {
+    let table = Columns(overview.as_slice());
+    create_batch([
+        ("bottleneck", table.collect_text(|it| Some(it.capacity.bottleneck?.get_name()))),
+        ("active_node_count", table.collect_counts(|it| Some(it.capacity.active_node_count))),
+        ("required_node_count", table.collect_counts(|it| Some(it.capacity.required_node_count))),
+        ("summary", table.collect_text(|it| Some(&it.capacity.summary))),
     ])
 }
 

@@ -58,6 +58,10 @@ impl MonitoredNode for TestNode {
         ids.map(|id| (id, self.get_peer_address())).collect()
     }
 
+    fn list_zones(&self) -> HashMap<NodeId, String> {
+        self.list_members().into_iter().map(|(id, _)| (id, format!("z{}", id.0 % 3))).collect()
+    }
+
     fn get_peer_address(&self) -> SocketAddr {
         ([127, 0, 0, 1], 0).into()
     }
@@ -192,7 +196,7 @@ impl TestCluster {
             error: &shoal_core::Error::new(kind, "expected by the test"),
         };
         let started_at = tokio::time::Instant::now();
-        self.monitors[node_index].record_rejection(&rejection).await;
+        self.monitors[node_index].record_rejection(&rejection, None).await;
         started_at.elapsed()
     }
 
@@ -390,6 +394,7 @@ async fn departure_with_an_old_replica_or_none_is_marked() {
         history.position.unix_micros = now_micros - age_micros;
         let peer_address = monitor.node.get_peer_address();
         monitor.replicas.store_replica(Replica {
+            zone: None,
             node_id,
             peer_address,
             has_drained: false,
@@ -660,8 +665,11 @@ async fn elapsed_time_ignores_a_step_of_either_clock_at_the_accepting_node() {
         let start_micros = get_unix_micros() + HOUR_MICROS;
         header.priority.accepted_at_micros = start_micros - wall_step_micros;
         header.accepted_at = StoreTime(start_micros - store_step_micros);
-        history
-            .record_planning(header.query_id, PlanningTimes::new(Duration::ZERO, Duration::ZERO));
+        history.record_planning(
+            header.query_id,
+            PlanningTimes::new(Duration::ZERO, Duration::ZERO, Duration::ZERO),
+            &StatementTrace::default(),
+        );
         let profile = QueryProfile { elapsed_micros: 5_000_000, ..Default::default() };
 
         assert_eq!(history.summarize_query(&header, &profile).elapsed_micros, 5_000_000);
@@ -804,6 +812,7 @@ fn critical_path_passes_through_the_copy_that_won() {
             output_bytes: 100,
             output_row_count: 10,
             compute_micros: 4000,
+            input_micros: 1000,
             spilled_bytes: 4096 * u64::from(stage == 2),
             peak_memory_bytes: 0,
             reads: Default::default(),
@@ -821,7 +830,8 @@ fn critical_path_passes_through_the_copy_that_won() {
         elapsed_micros: 130_000,
     };
     let manifest = create_manifest(NodeId(1), "maria");
-    let planning = PlanningTimes::new(Duration::from_millis(50), Duration::from_millis(70));
+    let planning =
+        PlanningTimes::new(Duration::ZERO, Duration::from_millis(50), Duration::from_millis(70));
     let mut record = QueryRecord::new(&manifest.header, NodeId(1), Some(planning), &profile);
     record.set_outcome(&manifest.outcome, &profile);
     (record.query_id, record.elapsed_micros) = (QueryId(7), 200_000);

@@ -43,8 +43,8 @@ use crate::memory::crash_markers::CrashMarkers;
 use crate::memory::fluctuation::start_memory_fluctuation;
 use crate::memory::guard::start_memory_guard;
 use crate::memory::plans::PlanMemory;
-use crate::monitoring::demand::export_demand;
 use crate::monitoring::inspector::NodeInspector;
+use crate::monitoring::sampling::ResourceSampler;
 use crate::monitoring::system_tables::{create_system_tables, format_query_log_url};
 use crate::peers::columns::ColumnClient;
 use crate::peers::damaged_files::broadcast_epochs;
@@ -279,7 +279,7 @@ impl Node {
             forwarder: forwarder.clone(),
             store_access: store_access.clone(),
             monitor: monitor.clone(),
-            rejections: Arc::new(RejectionRecorder::new(monitor.clone())),
+            rejections: Arc::new(RejectionRecorder::new(monitor.clone(), forwarder.clone())),
             storage,
             metrics: metrics.clone(),
         });
@@ -312,7 +312,14 @@ impl Node {
         tasks.spawn(store_access.run_checks().map(Ok));
         tasks.spawn(memory_guard.map(|()| Err(report_failure("the memory guard panicked"))));
         tasks.spawn(report_cache_turnover(scan.clone(), control.clone()).map(Ok));
-        tasks.spawn(export_demand(control.clone()).map(Ok));
+        let sampler = ResourceSampler {
+            monitor: monitor.clone(),
+            control: control.clone(),
+            scan: scan.clone(),
+            thread_count: options.thread_count as u32,
+            refused_connection_count: options.server.refused_connection_count.clone(),
+        };
+        tasks.spawn(sampler.run_sampling().map(Ok));
         tasks.spawn(update_metrics(metrics).map(Ok));
         tasks.spawn(monitor.clone().run_usage_sampling().map(Ok));
         tasks.spawn(monitor.run_replication().map(Ok));

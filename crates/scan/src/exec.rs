@@ -113,10 +113,20 @@ impl TableScanExec {
         Self { table_file_count, ..self }
     }
 
+    /// Returns the value of [`Self::with_table_file_count`].
+    pub fn get_table_file_count(&self) -> Option<u64> {
+        self.table_file_count
+    }
+
+    /// Returns the number of files that the scan's splits are parts of.
+    pub fn count_files(&self) -> usize {
+        self.get_splits().chunk_by(|left, right| left.url == right.url).count()
+    }
+
     /// Returns how much of its table the scan reads, for `EXPLAIN`.
     pub fn describe_files(&self) -> Option<String> {
         let table_file_count = self.table_file_count?;
-        let file_count = self.get_splits().chunk_by(|left, right| left.url == right.url).count();
+        let file_count = self.count_files();
         let size = ByteSize(self.estimate_total_bytes());
         Some(format!("files={file_count} of {table_file_count}, scan_size={size}"))
     }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -39,6 +40,8 @@ pub struct ServerOptions {
     pub tls: Option<Arc<ArcSwap<Tls>>>,
     /// Ends the listener and its connections.
     pub drain: Drain,
+    /// Counts the connections that were refused for the limit.
+    pub refused_connection_count: Arc<AtomicU64>,
 }
 
 impl Default for ServerOptions {
@@ -48,6 +51,7 @@ impl Default for ServerOptions {
             users: Arc::default(),
             tls: None,
             drain: Drain::default(),
+            refused_connection_count: Arc::default(),
         }
     }
 }
@@ -71,6 +75,7 @@ pub(crate) struct Admission {
     limit: usize,
     /// Starts [`REFUSAL_TIMEOUT`].
     refusal: CancellationToken,
+    refusal_count: Arc<AtomicU64>,
 }
 
 impl Admission {
@@ -87,6 +92,7 @@ impl Admission {
 
     fn report_refusal(&self) -> Error {
         metrics::counter!("shoal_server_connections_refused_total").increment(1);
+        self.refusal_count.fetch_add(1, Ordering::Relaxed);
         self.refusal.cancel();
         let message = format!("too many connections: the limit is {}", self.limit);
         Error::new(ErrorKind::TooManyConnections, message)
@@ -129,7 +135,8 @@ where
             Some(_) => metrics::counter!("shoal_server_connections_total").increment(1),
             None => refusal.cancel(),
         }
-        let admission = Admission { permit, limit, refusal };
+        let refusal_count = Arc::clone(&options.refused_connection_count);
+        let admission = Admission { permit, limit, refusal, refusal_count };
         let connection = serve(stream, admission.clone(), options.drain.register_connection());
         connections.spawn(async move {
             tokio::select! {

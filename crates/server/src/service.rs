@@ -9,8 +9,10 @@ use async_trait::async_trait;
 use datafusion::scalar::ScalarValue;
 use futures::TryStreamExt;
 use futures::stream::{self, BoxStream};
-use shoal_core::{AccountLease, Error, ErrorKind, QueryId, QueryStatus, Result};
-use shoal_monitor::{Overview, QueryRecord, QueryReport};
+use shoal_core::{AccountLease, Error, ErrorKind, NodeId, QueryId, QueryStatus, Result};
+use shoal_monitor::{
+    CostRanking, CostSelection, Overview, QueryRecord, QueryReport, StatementTrace,
+};
 use shoal_pgcatalog::{Backends, SystemCatalog};
 use shoal_sql::{Description, Query, Session};
 use tokio_util::sync::CancellationToken;
@@ -32,6 +34,10 @@ pub struct QueryRequest {
     pub query_id: Option<QueryId>,
     /// Ends the planning of the query, which has no ID to cancel yet.
     pub cancellation: CancellationToken,
+    /// Tells the service that the client has disconnected, if the call continues nevertheless.
+    pub disconnection: CancellationToken,
+    /// The service replaces it at the start of each call.
+    pub trace: StatementTrace,
 }
 
 impl QueryRequest {
@@ -44,6 +50,8 @@ impl QueryRequest {
             idempotency_key: None,
             query_id: None,
             cancellation: Default::default(),
+            disconnection: Default::default(),
+            trace: Default::default(),
         }
     }
 }
@@ -136,6 +144,16 @@ pub trait QueryService: Send + Sync + 'static {
 
     /// Returns the cluster's nodes and latencies, and some of the queries that `user` may see.
     async fn get_overview(&self, _user: &str) -> Result<Overview> {
+        Err(report_missing_monitor())
+    }
+
+    /// Ranks the queries of `selection` that `user` may see.
+    async fn rank_costs(&self, _user: &str, _selection: CostSelection) -> Result<CostRanking> {
+        Err(report_missing_monitor())
+    }
+
+    /// Cancels a statement that the overview lists as being planned at `node_id`.
+    async fn cancel_planning(&self, _user: &str, _node_id: NodeId, _id: QueryId) -> Result<()> {
         Err(report_missing_monitor())
     }
 

@@ -167,6 +167,7 @@ impl Attempt<'_> {
             )
             .await;
         phase.set_phase(AttemptPhase::LoadingInput);
+        let loading_started_at = std::time::Instant::now();
         let input_bytes = self.measure_inputs(InputMode::Partitioned) as usize;
         if input_bytes <= self.get_limits().input_bytes {
             _ = input_reservation.try_resize(input_bytes);
@@ -183,6 +184,7 @@ impl Attempt<'_> {
             })
             .collect::<Result<_>>()?;
         on_loaded();
+        let input_time = loading_started_at.elapsed();
         phase.set_phase(AttemptPhase::Computing);
 
         let is_input_streamed = input_reservation.size() < input_bytes;
@@ -219,6 +221,7 @@ impl Attempt<'_> {
             row_count: written.output.get_row_count(),
             digest: written.digest,
             compute_time,
+            input_time,
             row_limit: fragment.row_limit,
             spilled_bytes: written.spilled_bytes + resources.spilled_bytes.load(Relaxed),
             peak_memory_bytes: query.memory.account.get_peak_memory_bytes(),

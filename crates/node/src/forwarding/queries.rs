@@ -28,6 +28,7 @@ use serde::{Deserialize, Serialize};
 use shoal_cluster::Cluster;
 use shoal_core::{Error, ErrorKind, NodeId, QueryGraph, QueryId, Result, WorkloadClass};
 use shoal_ledger::{Ledger, Manifest, QueryHeader, ResultFile, report_unknown_query};
+use shoal_monitor::StatementTrace;
 use shoal_scheduler::{Event, Progress, Submission};
 use shoal_server::{QueryRequest, Users};
 use shoal_sql::{
@@ -84,6 +85,8 @@ pub(crate) struct EncodedRequest {
     settings: Vec<(String, String)>,
     transaction_start: SystemTime,
     statement_start: SystemTime,
+    /// For how long the client has waited.
+    elapsed: Duration,
     sql: String,
     /// An Arrow IPC stream of one row.
     parameters: Vec<u8>,
@@ -388,6 +391,7 @@ impl NodeService {
         };
         let submission = Request::Submit { query_id, request: EncodedRequest::new(&request)? };
         let cancellation = request.cancellation.clone();
+        request.trace.record_forwarding(substitute, query_id);
         let answer = self.forwarder.forward_query(substitute, submission);
         let answer = async {
             let relay = self.forwarder.relay_cancellation(substitute, query_id, cancellation);
@@ -558,12 +562,13 @@ impl EncodedProgress {
 
 impl EncodedRequest {
     pub(crate) fn new(
-        QueryRequest { session, query, parameters, idempotency_key, .. }: &QueryRequest,
+        QueryRequest { session, query, parameters, idempotency_key, trace, .. }: &QueryRequest,
     ) -> Result<Self> {
         let start_times = session.get_start_times();
         Ok(Self {
             transaction_start: start_times.transaction,
             statement_start: start_times.statement,
+            elapsed: trace.get_arrival_time().elapsed(),
             user: session.get_user().to_owned(),
             database: session.get_requested_database().to_owned(),
             settings: session.get_settings_for(query).into_iter().collect(),
@@ -592,6 +597,7 @@ impl EncodedRequest {
         let parameters = decode_parameters(&self.parameters).map_err(convert_error)?;
         Ok(QueryRequest {
             idempotency_key: self.idempotency_key,
+            trace: StatementTrace::new(self.elapsed),
             ..QueryRequest::new(session, query, parameters)
         })
     }

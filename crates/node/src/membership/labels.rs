@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::NodeOptions;
 
-const ZONE_LABEL: &str = "zone";
+pub(crate) const ZONE_LABEL: &str = "zone";
 /// Absent if the node serves both classes.
 const CLASS_LABEL: &str = "class";
 

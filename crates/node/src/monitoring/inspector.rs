@@ -1,5 +1,6 @@
 //! Gives the monitor its view of this node.
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
@@ -16,6 +17,7 @@ use shoal_scheduler::Scheduler;
 use shoal_sql::{create_session_config, create_task_context};
 
 use crate::control::ControlHandle;
+use crate::membership::labels::ZONE_LABEL;
 use crate::peers::requests::{RequestKind, send_request};
 use crate::process::ProcessUsage;
 use crate::{ENGINE_VERSION, NodeOptions};
@@ -60,6 +62,14 @@ impl MonitoredNode for NodeInspector {
         self.cluster.list_members().iter().map(|member| (member.id, member.address)).collect()
     }
 
+    fn list_zones(&self) -> HashMap<NodeId, String> {
+        let members = self.cluster.list_members();
+        members
+            .iter()
+            .filter_map(|it| Some((it.id, it.metadata.get(ZONE_LABEL)?.clone())))
+            .collect()
+    }
+
     fn get_peer_address(&self) -> SocketAddr {
         self.cluster.get_local_member().address
     }
@@ -102,7 +112,7 @@ impl MonitoredNode for NodeInspector {
     }
 }
 
-fn get_condition(scheduler: &Scheduler) -> NodeCondition {
+pub(super) fn get_condition(scheduler: &Scheduler) -> NodeCondition {
     if scheduler.is_available() {
         NodeCondition::Active
     } else if scheduler.is_draining() {

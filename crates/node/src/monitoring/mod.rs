@@ -1,5 +1,6 @@
 //! Connects the monitor and the system tables to this node.
 
-pub(crate) mod demand;
 pub(crate) mod inspector;
+pub(crate) mod sampling;
 pub(crate) mod system_tables;
+pub(crate) mod unpruned_scans;

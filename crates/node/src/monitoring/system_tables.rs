@@ -7,9 +7,13 @@ use arrow::datatypes::SchemaRef;
 use arrow::record_batch::RecordBatch;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
+use futures::future::join_all;
 use shoal_catalog::Catalog;
 use shoal_core::{Error, ErrorKind, Result, TableVersion};
-use shoal_monitor::{Monitor, create_empty_log_batch, create_node_batch, create_query_batch};
+use shoal_monitor::{
+    CostDimension, CostSelection, Monitor, create_capacity_batch, create_cost_batch,
+    create_empty_log_batch, create_node_batch, create_query_batch, create_resource_batch,
+};
 use shoal_sql::Session;
 use shoal_storage::Storage;
 
@@ -33,6 +37,9 @@ pub(crate) async fn create_system_tables(
     let mut tables = VirtualTables::default();
     tables.add_table(NAMESPACE, "nodes", Arc::new(SystemTable::Nodes(monitor.clone())));
     tables.add_table(NAMESPACE, "queries", Arc::new(SystemTable::Queries(monitor.clone())));
+    tables.add_table(NAMESPACE, "costs", Arc::new(SystemTable::Costs(monitor.clone())));
+    tables.add_table(NAMESPACE, "resources", Arc::new(SystemTable::Resources(monitor.clone())));
+    tables.add_table(NAMESPACE, "capacity", Arc::new(SystemTable::Capacity(monitor.clone())));
     tables.add_table(NAMESPACE, QUERY_LOG_NAME, Arc::new(SystemTable::QueryLog(Box::new(ledger))));
     Ok(tables)
 }
@@ -40,6 +47,9 @@ pub(crate) async fn create_system_tables(
 enum SystemTable {
     Nodes(Arc<Monitor>),
     Queries(Arc<Monitor>),
+    Costs(Arc<Monitor>),
+    Resources(Arc<Monitor>),
+    Capacity(Arc<Monitor>),
     QueryLog(Box<Catalog>),
 }
 
@@ -55,6 +65,9 @@ impl VirtualTable for SystemTable {
         match self {
             Self::Nodes(_) => create_node_batch(&[]).schema(),
             Self::Queries(_) => create_query_batch(&[]).schema(),
+            Self::Costs(_) => create_cost_batch(&[]).schema(),
+            Self::Resources(_) => create_resource_batch(None).schema(),
+            Self::Capacity(_) => create_capacity_batch(None).schema(),
             Self::QueryLog(_) => create_empty_log_batch().schema(),
         }
     }
@@ -68,6 +81,24 @@ impl VirtualTable for SystemTable {
             Self::Queries(monitor) => {
                 session.get_grants().check_statistics("the list of queries")?;
                 create_query_batch(&monitor.list_queries(session.get_grants()).await)
+            }
+            Self::Costs(monitor) => {
+                session.get_grants().check_statistics("the costs of queries")?;
+                let rankings = CostDimension::ALL.map(|by| {
+                    monitor.rank_costs(
+                        session.get_grants(),
+                        CostSelection { by, ..Default::default() },
+                    )
+                });
+                create_cost_batch(&join_all(rankings).await)
+            }
+            Self::Resources(monitor) => {
+                session.get_grants().check_statistics("the use of resources")?;
+                create_resource_batch(Some(&monitor.get_overview(session.get_grants()).await))
+            }
+            Self::Capacity(monitor) => {
+                session.get_grants().check_statistics("the use of resources")?;
+                create_capacity_batch(Some(&monitor.get_overview(session.get_grants()).await))
             }
             Self::QueryLog(_) => create_empty_log_batch(),
         })

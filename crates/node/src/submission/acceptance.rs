@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use shoal_core::{Error, ErrorKind, QueryId, Result};
 use shoal_ledger::{IdempotencyKey, Lookup, Period, QueryHeader};
-use shoal_monitor::PlanningTimes;
+use shoal_monitor::{PlanningTimes, StatementTrace};
 use shoal_scheduler::{AcceptRule, AdmissionRequest, Progress, Submission};
 
 use crate::control::reservation::{EarlyStart, Reservation};
@@ -17,6 +17,7 @@ use crate::submission::service::NodeService;
 pub(crate) struct PlannedSubmission {
     pub(crate) submission: Submission,
     pub(crate) times: PlanningTimes,
+    pub(crate) trace: StatementTrace,
     /// When [`QueryHeader::accepted_at`] was read.
     pub(crate) started_at: Instant,
     pub(crate) role: Role,
@@ -101,7 +102,7 @@ impl NodeService {
 
     async fn submit_planned(
         &self,
-        PlannedSubmission { submission, times, role, .. }: &mut PlannedSubmission,
+        PlannedSubmission { submission, times, trace, role, .. }: &mut PlannedSubmission,
         key: Option<&mut IdempotencyKey>,
         reservation: Reservation,
     ) -> Result<Acceptance> {
@@ -113,11 +114,15 @@ impl NodeService {
                 return Ok(Acceptance::Durable(progress));
             }
         }
-        self.monitor.get_history().record_planning(submission.header.query_id, *times);
-        let (role, acceptance) = (
-            std::mem::take(role),
-            self.control.submit_query(submission.clone(), reservation).await?,
-        );
+        let (history, query_id) = (self.monitor.get_history(), submission.header.query_id);
+        history.record_planning(query_id, *times, trace);
+        let role = std::mem::take(role);
+        let acceptance = self.control.submit_query(submission.clone(), reservation).await;
+        let acceptance = acceptance.inspect_err(|error| {
+            if error.kind == ErrorKind::Busy {
+                history.discard_planning(query_id);
+            }
+        })?;
         if let Acceptance::Durable(progress) = &acceptance {
             role.record_submission(&submission.header, &submission.graph, progress);
         }

@@ -28,7 +28,7 @@ impl NodeService {
                     self.storage.resolve(&self.ledger.get_manifest_url(query_id))?;
                 let written_at = store.head(&path).await.map_err(classify_error)?.last_modified;
                 let written_at_micros = written_at.timestamp_micros() as u64;
-                self.monitor.create_outcome_report(&manifest, written_at_micros, cause)
+                self.monitor.create_outcome_report(&manifest, written_at_micros, cause).await
             }
             (report, _) => report?,
         };

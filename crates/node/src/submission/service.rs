@@ -16,7 +16,10 @@ use shoal_core::{
 };
 use shoal_executor::{EncodedGraph, Executor, ResultIndex};
 use shoal_ledger::{Ledger, Manifest, Outcome, QueryHeader, parse_log_days};
-use shoal_monitor::{Monitor, Overview, PlanningTimes, QueryRecord, QueryReport};
+use shoal_monitor::{
+    CostRanking, CostSelection, Monitor, Overview, PlanningTimes, QueryRecord, QueryReport,
+    StatementTrace,
+};
 use shoal_pgcatalog::{Backends, QueryLimiter, SystemCatalog};
 use shoal_planner::SplitOptions;
 use shoal_scheduler::{AcceptRule, AdmissionRequest, Progress, Submission};
@@ -35,6 +38,7 @@ use crate::control::{ControlHandle, report_shutdown};
 use crate::forwarding::queries::Forwarder;
 use crate::memory::guard::is_memory_short;
 use crate::memory::plans::{PlanMemory, PlanningAccount};
+use crate::monitoring::unpruned_scans::find_unpruned_scan;
 use crate::planning::limiter::NodeLimiter;
 use crate::planning::predictions::Predictions;
 use crate::planning::{PinnedPlan, PlanSource, QueryPlanner, describe_recurrence};
@@ -95,21 +99,19 @@ impl QueryService for NodeService {
         declared_types: &[Option<DataType>],
     ) -> Result<Description> {
         let request = QueryRequest::new(session.clone(), query.clone(), Vec::new());
-        let _planning = self.rejections.track_planning(session, query.get_text());
-        self.observe_statement(session, query, self.describe_or_forward(request, declared_types))
-            .await
+        let _planning = self.rejections.track_planning(&request);
+        self.observe_statement(request, |it| self.describe_or_forward(it, declared_types)).await
     }
 
     async fn explain(&self, request: QueryRequest, _is_verbose: bool) -> Result<String> {
         request.session.get_grants().check_statistics("EXPLAIN")?;
-        let (session, query) = (request.session.clone(), request.query.clone());
-        self.observe_statement(&session, &query, self.explain_or_forward(request)).await
+        self.observe_statement(request, |it| self.explain_or_forward(it)).await
     }
 
     async fn submit(&self, request: QueryRequest) -> Result<QueryStatus> {
-        let (session, query) = (request.session.clone(), request.query.clone());
-        let status = self.observe_statement(&session, &query, self.route_query(request)).await?;
-        self.rejections.record_accept(&session, status.query_id);
+        let session = request.session.clone();
+        let status = self.observe_statement(request, |it| self.route_query(it)).await?;
+        self.rejections.record_accept(&session, &status);
         Ok(status)
     }
 
@@ -165,7 +167,7 @@ impl QueryService for NodeService {
     }
 
     async fn record_rejection(&self, session: &Session, sql: &str, error: &Error) {
-        self.rejections.record_statement_error(session, sql, Duration::ZERO, error).await;
+        self.rejections.record_statement_error(session, sql, None, error).await;
     }
 
     fn get_request_memory(&self) -> &RequestMemory {
@@ -191,6 +193,16 @@ impl QueryService for NodeService {
     async fn get_overview(&self, user: &str) -> Result<Overview> {
         self.owners.get_grants(user).check_statistics("the list of queries")?;
         Ok(self.monitor.get_overview(&self.owners.get_grants(user)).await)
+    }
+
+    async fn rank_costs(&self, user: &str, selection: CostSelection) -> Result<CostRanking> {
+        let grants = self.owners.get_grants(user);
+        grants.check_statistics("the costs of queries")?;
+        Ok(self.monitor.rank_costs(&grants, selection).await)
+    }
+
+    async fn cancel_planning(&self, user: &str, node_id: NodeId, id: QueryId) -> Result<()> {
+        self.monitor.cancel_planning(&self.owners.get_grants(user), node_id, id).await
     }
 
     fn get_polling_service(&self) -> Result<&dyn PollingService> {
@@ -266,19 +278,15 @@ impl NodeService {
         self.store_access.observe_catalog(plan, |_| false).await
     }
 
-    /// Runs `work` for `query`, and records an error as a rejection.
-    async fn observe_statement<T>(
+    /// Runs `work` on `request`. It records an error as a rejection, and a disconnect as an abandonment.
+    async fn observe_statement<T, F: Future<Output = Result<T>>>(
         &self,
-        session: &Session,
-        query: &Query,
-        work: impl Future<Output = Result<T>>,
+        mut request: QueryRequest,
+        work: impl FnOnce(QueryRequest) -> F,
     ) -> Result<T> {
-        let (sql, start) = (query.get_text(), Instant::now());
-        let result = self.control.fail_when_isolated(work).await;
-        if let Err(error) = &result {
-            self.rejections.record_statement_error(session, sql, start.elapsed(), error).await;
-        }
-        result
+        request.trace = StatementTrace::default();
+        let statement = self.rejections.watch_statement(&request);
+        statement.observe_work(self.control.fail_when_isolated(work(request))).await
     }
 
     /// Admits and plans a query whose `query_id` another node may submit too, and makes this node its
@@ -299,7 +307,7 @@ impl NodeService {
         is_forwarded: bool,
     ) -> Result<Preparation> {
         request.session.get_grants().check_workload_class(request.session.get_workload_class())?;
-        let planning = self.rejections.track_planning(&request.session, request.query.get_text());
+        let planning = self.rejections.track_planning(&request);
         let mut key = None;
         if let Some(text) = &request.idempotency_key {
             let hash = hash_idempotency_key(request.session.get_user(), text);
@@ -352,7 +360,8 @@ impl NodeService {
         let mut awaited_permit = None;
         loop {
             self.owners.check_owner(&self.forwarder, user, query_id).await?;
-            let manifest = self.forwarder.wait_for_outcome(query_id).await?;
+            let outcome = self.forwarder.wait_for_outcome(query_id);
+            let manifest = self.rejections.observe_wait(user, query_id, outcome).await?;
             self.owners.check_grants(user, &manifest.header)?;
             let result = match &manifest.outcome {
                 Outcome::Succeeded(result) => result,
@@ -437,6 +446,7 @@ impl NodeService {
         let accepted_at_micros = get_unix_micros() - started_at.elapsed().as_micros() as u64;
         let accepted_at = self.ledger.get_store_time() - started_at.elapsed();
         let (session, query) = (request.session.clone(), request.query.clone());
+        let trace = request.trace.clone();
         let (planner, options) = (Arc::clone(&self.planner), self.create_split_options(&request));
         let (class, user) = (session.get_workload_class(), session.derive_user_key());
         let result_index = Arc::clone(&self.result_index);
@@ -455,6 +465,9 @@ impl NodeService {
             let parameters = request.parameters.iter().map(ToString::to_string).collect();
             let graph = match source {
                 PlanSource::Planned(plan, schema) => {
+                    if let Some(scan) = find_unpruned_scan(&plan) {
+                        request.trace.record_unpruned_scan(scan);
+                    }
                     let recurrence = describe_recurrence(&request, &plan);
                     let graph = result_index.encode_graph(
                         plan,
@@ -502,10 +515,11 @@ impl NodeService {
             followed_key: role.get_followed_key(),
         };
         let planning_time = started_at.elapsed();
-        let times = PlanningTimes::new(catalog_time, planning_time);
+        let queue_time = started_at.saturating_duration_since(trace.get_arrival_time());
+        let times = PlanningTimes::new(queue_time, catalog_time, planning_time);
         let accept_rule = if is_keyed { AcceptRule::Keyed } else { AcceptRule::IfSlow };
         let submission = Submission { header: Arc::new(header), graph, accept_rule, planning_time };
-        Ok(PlannedSubmission { submission, times, started_at, role, early_start: None })
+        Ok(PlannedSubmission { submission, times, trace, started_at, role, early_start: None })
     }
 
     fn describe_progress(&self, user: &str, progress: &Progress) -> QueryStatus {

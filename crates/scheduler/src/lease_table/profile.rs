@@ -34,6 +34,7 @@ impl ProfileRecorder {
             output_bytes: 0,
             output_row_count: 0,
             compute_micros: 0,
+            input_micros: 0,
             spilled_bytes: 0,
             peak_memory_bytes: 0,
             reads: Default::default(),
@@ -48,6 +49,7 @@ impl ProfileRecorder {
             attempt.output_bytes = summary.bucket_bytes.iter().sum();
             attempt.output_row_count = summary.row_count;
             attempt.compute_micros = summary.compute_time.as_micros() as u64;
+            attempt.input_micros = summary.input_time.as_micros() as u64;
             attempt.spilled_bytes = summary.spilled_bytes;
             attempt.peak_memory_bytes = summary.peak_memory_bytes;
             attempt.reads = summary.reads;

@@ -99,6 +99,11 @@ fn create_router(service: Arc<dyn QueryService>, options: &ServerOptions) -> Rou
         .route("/v1/queries/{id}/profile", get(monitoring::get_profile))
         .route("/v1/explain", post(queries::explain_query))
         .route("/v1/overview", get(monitoring::get_overview))
+        .route("/v1/costs", get(monitoring::get_costs))
+        .route(
+            "/v1/nodes/{node_id}/statements/{id}",
+            axum::routing::delete(monitoring::cancel_planning),
+        )
         .route("/v1/statement", post(trino::post_statement).head(trino::acknowledge_request))
         .layer(from_fn_with_state(service.clone(), queries::charge_body))
         .merge(ui::create_ui_router())

@@ -1,10 +1,12 @@
 //! The handlers that show the cluster and where a query's time went.
 
-use axum::extract::{Path, State};
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use shoal_monitor::{Overview, QueryRecord};
+use shoal_core::{Error, ErrorKind, NodeId};
+use shoal_monitor::{CostRanking, CostSelection, Overview, QueryRecord};
 
 use super::Service;
 use super::access::User;
@@ -15,6 +17,24 @@ pub(super) async fn get_overview(
     Extension(User(user)): Extension<User>,
 ) -> Result<Json<Overview>, ApiError> {
     Ok(Json(service.get_overview(&user).await?))
+}
+
+pub(super) async fn get_costs(
+    State(service): Service,
+    Extension(User(user)): Extension<User>,
+    selection: Result<Query<CostSelection>, QueryRejection>,
+) -> Result<Json<CostRanking>, ApiError> {
+    let Query(selection) =
+        selection.map_err(|it| Error::new(ErrorKind::InvalidParameter, it.body_text()))?;
+    Ok(Json(service.rank_costs(&user, selection).await?))
+}
+
+pub(super) async fn cancel_planning(
+    State(service): Service,
+    Extension(User(user)): Extension<User>,
+    Path((node_id, id)): Path<(NodeId, String)>,
+) -> Result<Json<()>, ApiError> {
+    Ok(Json(service.cancel_planning(&user, node_id, id.parse()?).await?))
 }
 
 pub(super) async fn get_progress(

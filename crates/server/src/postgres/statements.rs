@@ -289,10 +289,17 @@ impl Connection {
         &mut self,
         request: QueryRequest,
     ) -> Result<QueryId, Failure> {
-        let cancellation = request.cancellation.clone();
+        let (cancellation, disconnection) =
+            (request.cancellation.clone(), request.disconnection.clone());
         let mut submission = self.service.submit(request);
+        let watch_connection = async {
+            self.wire.wait_for_disconnect().await;
+            disconnection.cancel();
+            std::future::pending::<std::convert::Infallible>().await
+        };
         let status = tokio::select! {
             status = &mut submission => status?,
+            never = watch_connection => match never {},
             () = self.cancel.wait_for_request() => {
                 cancellation.cancel();
                 self.is_exchange_cancelled = true;

@@ -18,20 +18,33 @@ const MIN_CHART_MICROS = 5 * MINUTE_MICROS;
 const LANE_HEIGHT = 13;
 const STEP_NAMES = { earlier_drivers: "earlier drivers", run: "stage" };
 
+/** Returns the horizontal axis that all charts of the first page share. */
+export function createTimeAxis({ now_micros, interval_micros, intervals, resources }, left, right) {
+  const starts = [intervals, resources].map((series) => series[0]?.start_micros ?? Infinity);
+  const start = Math.min(...starts, now_micros - MIN_CHART_MICROS);
+  const scale = (right - left) / (now_micros + interval_micros - start);
+  const getX = (unixMicros) => left + scale * (unixMicros - start);
+  const createLabels = (y) => {
+    const [labels, step] = [[], Math.max(Math.ceil(80 / scale / MINUTE_MICROS), 1) * MINUTE_MICROS];
+    for (let time = now_micros - (now_micros % MINUTE_MICROS); time >= start; time -= step) {
+      labels.push(createText(getX(time), y, formatTime(time, "short"), { "text-anchor": "middle" }));
+    }
+    return labels;
+  };
+  return { start, intervalWidth: scale * interval_micros, getX, createLabels };
+}
+
 /**
  * Draws latency above the number of queries by outcome. `intervals` are in ascending order, and those
  * without a query are absent. `objective` may be null.
  */
 export function createLatencyChart(overview, intervals, objective, width) {
-  const { now_micros, interval_micros, departures } = overview;
+  const { interval_micros, departures } = overview;
   const [height, left, right, top, bottom, barTop, barBottom] = [250, 66, width - 24, 12, 160, 178, 222];
-  const start = Math.min(intervals[0]?.start_micros ?? Infinity, now_micros - MIN_CHART_MICROS);
-  const scale = (right - left) / (now_micros + interval_micros - start);
-  const intervalWidth = scale * interval_micros;
+  const { start, intervalWidth, getX, createLabels } = createTimeAxis(overview, left, right);
   const latencies = intervals.map((interval) => interval.p99_micros ?? 0);
   const ticks = listTicks(Math.max(...latencies, objective ?? 0, 1e5), 4);
   const maxCount = Math.max(...intervals.map(countQueries), 1);
-  const getX = (unixMicros) => left + scale * (unixMicros - start);
   const getY = (micros) => bottom - ((bottom - top) * micros) / ticks.at(-1);
   const chart = createShape("svg", { width, height, role: "img", "aria-label": "Latency chart" });
   const addLevel = (y, lineClass, label) => {
@@ -46,12 +59,8 @@ export function createLatencyChart(overview, intervals, objective, width) {
     addLevel(getY(objective), "objective", "");
     chart.append(createText(left + 4, getY(objective) + 13, "objective", {}));
   }
-  const labelStep = Math.max(Math.ceil(80 / scale / MINUTE_MICROS), 1) * MINUTE_MICROS;
-  for (let time = now_micros - (now_micros % MINUTE_MICROS); time >= start; time -= labelStep) {
-    const label = formatTime(time, "short");
-    chart.append(createText(getX(time), barBottom + 17, label, { "text-anchor": "middle" }));
-  }
-  const measured = intervals.filter((interval) => interval.success_count > 0);
+  chart.append(...createLabels(barBottom + 17));
+  const measured = intervals.filter((interval) => interval.p99_micros !== null);
   for (const series of ["p50", "p99"]) {
     const commands = measured.map(({ start_micros, [`${series}_micros`]: micros }, index) => {
       const point = `${getX(start_micros) + intervalWidth / 2} ${getY(micros)}`;
@@ -167,22 +176,28 @@ function describeAttempt(attempt) {
   ];
   if (attempt.outcome === "won") {
     const rows = formatQuantity(attempt.output_row_count, "output row");
-    lines.push(`${formatDuration(attempt.compute_micros)} of compute, ${rows}`);
+    const { start_micros, end_micros, input_micros, compute_micros, reads } = attempt;
+    const restMicros = Math.max(end_micros - start_micros - input_micros - compute_micros, 0);
+    lines.push(
+      `${formatDuration(input_micros)} reading input, with ${formatBytes(reads.store_bytes)} from the store`,
+      `${formatDuration(restMicros)} queued for a thread, in later reads and in transit`,
+      `${formatDuration(compute_micros)} of compute, ${rows}`,
+    );
   }
   return lines.join("\n");
 }
 
 /** Returns about `count` round values from zero to at least `maximum`. */
-function listTicks(maximum, count) {
+export function listTicks(maximum, count) {
   const magnitude = 10 ** Math.floor(Math.log10(maximum / count));
   const step = [1, 2, 5, 10].find((factor) => factor * magnitude * count >= maximum) * magnitude;
   return Array.from({ length: Math.ceil(maximum / step) + 1 }, (_, index) => index * step);
 }
 
-function createText(x, y, text, attributes) {
+export function createText(x, y, text, attributes) {
   return createShape("text", { x, y, ...attributes }, text);
 }
 
-function createBar(attributes, tooltip) {
+export function createBar(attributes, tooltip) {
   return createShape("rect", { rx: 2, ...attributes }, createShape("title", {}, tooltip));
 }

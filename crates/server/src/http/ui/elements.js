@@ -17,24 +17,37 @@ function fillElement(element, attributes, children) {
   return element;
 }
 
-/** By ID, the latest children of the elements that have selected text. */
+/** By ID, the latest children of the elements that are pressed or have selected text. */
 const deferredContents = new Map();
+/** A click is lost if its element is replaced between the press and the release. */
+let pressedElement = null;
 
-document.addEventListener("selectionchange", () => {
+function applyDeferredContents() {
   for (const [id, children] of [...deferredContents]) setContent(id, ...children);
-});
+}
 
-/** Keeps the focus on the equivalent control, and defers a change while the content is selected. */
+document.addEventListener("selectionchange", applyDeferredContents);
+document.addEventListener("pointerdown", ({ target }) => (pressedElement = target));
+for (const type of ["pointerup", "pointercancel", "contextmenu"]) {
+  document.addEventListener(type, () => {
+    pressedElement = null;
+    // The click follows this event.
+    setTimeout(applyDeferredContents);
+  });
+}
+
+/** Keeps the focus on the equivalent control, and defers a change while the content is in use. */
 export function setContent(id, ...children) {
   const [element, selection] = [document.getElementById(id), getSelection()];
   const isSelected = !selection.isCollapsed && element.contains(selection.anchorNode);
   const text = children.map((child) => child.textContent ?? child).join("");
   const isPaused = isSelected && text !== element.textContent;
-  if (isSelected) deferredContents.set(id, children);
+  const isDeferred = isSelected || element.contains(pressedElement);
+  if (isDeferred) deferredContents.set(id, children);
   else deferredContents.delete(id);
   element.classList.toggle("paused", isPaused);
   document.getElementById("paused").hidden = !document.querySelector(".paused");
-  if (isSelected) return;
+  if (isDeferred) return;
   const focused = element.querySelector(":focus");
   element.replaceChildren(...children);
   if (!focused) return;
@@ -63,6 +76,14 @@ export function createFigure(label, value, note, noteClass = "") {
     createElement("dd", { class: "value" }, value),
     createElement("dd", { class: `note ${noteClass}` }, note),
   );
+}
+
+export function createSentences(sentences) {
+  return sentences.map((sentence) => createElement("p", {}, sentence));
+}
+
+export function getCheckedValue(name) {
+  return document.querySelector(`input[name=${name}]:checked`).value;
 }
 
 export function createBadge(state) {
@@ -99,6 +120,7 @@ export const OUTCOMES = [
   ["failed", "failure_count"],
   ["refused", "refusal_count"],
   ["cancelled", "cancellation_count"],
+  ["abandoned", "abandonment_count"],
 ];
 
 export function formatOutcomes(period) {
@@ -107,6 +129,15 @@ export function formatOutcomes(period) {
 
 export function countQueries(period) {
   return OUTCOMES.reduce((sum, [, field]) => sum + (period?.[field] ?? 0), 0);
+}
+
+export function formatShare(fraction) {
+  return (fraction || 0).toLocaleString("en-US", { style: "percent", maximumSignificantDigits: 2 });
+}
+
+export function describeImpairment({ node_id, impairment, start_micros, end_micros }) {
+  const [start, end] = [start_micros, end_micros].map((micros) => formatTime(micros));
+  return `${abbreviateId(node_id)} was ${impairment} between ${start} and ${end}`;
 }
 
 export function formatDuration(micros) {

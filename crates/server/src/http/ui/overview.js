@@ -4,14 +4,19 @@ import { createLatencyChart } from "./charts.js";
 import {
   abbreviateId,
   countQueries,
+  createElement,
   createFigure,
+  describeImpairment,
   formatCount,
   formatDuration,
   formatOutcomes,
   formatQuantity,
+  formatShare,
+  getCheckedValue,
   setContent,
 } from "./elements.js";
 import { setOtherNodes } from "./requests.js";
+import { createCpuChart, createReadChart } from "./resources.js";
 import {
   createErrorTable,
   createFinishedTable,
@@ -25,6 +30,7 @@ const MIN_REFRESH_DELAY_MILLIS = 2000;
 const REFRESH_DELAY_MILLIS_PER_NODE = 20;
 /** How long the headline mentions a node that departed without a drain. */
 const DEPARTURE_WARNING_MICROS = 600e6;
+const LISTED_IMPAIRMENT_COUNT = 5;
 
 /** The last two overviews, between which CPU use is measured. */
 let [previous, latest] = [null, null];
@@ -32,7 +38,7 @@ let [previous, latest] = [null, null];
 export const overviewPage = {
   id: "overview",
   title: "Cluster",
-  url: "v1/overview",
+  urls: ["v1/overview"],
   getRefreshDelay: ({ nodes }) =>
     Math.max(MIN_REFRESH_DELAY_MILLIS, REFRESH_DELAY_MILLIS_PER_NODE * nodes.length),
   draw: drawOverview,
@@ -40,7 +46,7 @@ export const overviewPage = {
 
 function drawOverview(overview) {
   if (overview !== latest) [previous, latest] = [latest, overview];
-  const workloadClass = getSelection("class");
+  const workloadClass = getCheckedValue("class");
   const selectPeriods = (name) => overview[name].filter((it) => it.workload_class === workloadClass);
   const [[lastMinute], [lastHour]] = ["last_minute", "last_hour"].map(selectPeriods);
   const objective = workloadClass === "dashboard" ? overview.dashboard_objective_micros : null;
@@ -49,6 +55,7 @@ function drawOverview(overview) {
 
   setOtherNodes(overview.nodes.filter((node) => node.status && node.node_id !== overview.node_id));
   setContent("serving-node", `Node ${abbreviateId(overview.node_id)} · ${version ?? ""}`);
+  drawCapacity(overview.capacity);
   setContent(
     "totals",
     createLatencyFigure(workloadClass, lastMinute, selectPeriods("minutes"), objective),
@@ -60,19 +67,35 @@ function drawOverview(overview) {
   const loss = `. The latest queries of ${formatQuantity(lossCount, "departed node")} are missing`;
   setContent("last-hour", `Last hour: ${formatOutcomes(lastHour)}${lossCount > 0 ? loss : ""}`);
   setContent("nodes", createNodeTable(overview, previous));
+  const impairments = overview.impaired_periods.slice(0, LISTED_IMPAIRMENT_COUNT).map(describeImpairment);
+  setContent("impairments", impairments.length > 0 ? `Last hour: ${impairments.join("; ")}.` : "");
+  setContent("cpu", createCpuChart(overview, width));
+  setContent("reads", createReadChart(overview, width));
   const unlistedCount = sumStatuses(overview.nodes, "running_query_count") - overview.running.length;
   const emptyText = unlistedCount > 0 ? "" : "No query is running.";
   setContent("running", createRunningTable(overview.running, previous?.running ?? [], emptyText));
   const unlisted = formatQuantity(unlistedCount, "running query", "running queries");
   const omission = `Not listed: ${unlisted}, of other users or beyond the oldest.`;
   setContent("unlisted", unlistedCount > 0 ? omission : "");
-  const listName = getSelection("finished");
+  const listName = getCheckedValue("finished");
   const createList = listName === "errors" ? createErrorTable : createFinishedTable;
   setContent("finished", createList(overview[listName]));
 }
 
-function getSelection(name) {
-  return document.querySelector(`input[name=${name}]:checked`).value;
+/** Returns the ID of the one listed query that the pages abbreviate as `prefix`. */
+export function expandQueryId({ running, recent, errors, slowest }, prefix) {
+  const ids = [running, recent, errors, slowest].flat().map((query) => query.query_id);
+  const matches = [...new Set(ids)].filter((id) => id.startsWith(prefix));
+  if (matches.length === 1) return matches[0];
+  throw new Error(`${matches.length} listed queries match ${prefix}. Use the full ID, from system.queries.`);
+}
+
+function drawCapacity({ bottleneck, lost_zones, summary }) {
+  const hasCostlyQueries = ["cpu", "cache", "queries", "store", "metadata"].includes(bottleneck);
+  const link = createElement("a", { href: "#costs" }, "Find the costly panels");
+  setContent("capacity", `${summary} `, hasCostlyQueries ? link : "");
+  const isLimited = bottleneck !== null || lost_zones.length > 0;
+  document.getElementById("capacity").classList.toggle("limited", isLimited);
 }
 
 function createLatencyFigure(workloadClass, lastMinute, minutes, objective) {
@@ -91,10 +114,9 @@ function createErrorFigure(lastMinute, hasRecentCrash) {
   const errorCount = countQueries(lastMinute) - (lastMinute?.success_count ?? 0);
   const takeoverCount = hasRecentCrash ? (lastMinute?.takeover_count ?? 0) : 0;
   const warning = `; ${takeoverCount} succeeded after a takeover, so their clients may have got an error`;
-  const format = { style: "percent", maximumSignificantDigits: 2 };
   return createFigure(
-    `Failed, refused or cancelled, last minute`,
-    lastMinute ? (errorCount / countQueries(lastMinute)).toLocaleString("en-US", format) : "–",
+    "Not answered, last minute",
+    lastMinute ? formatShare(errorCount / countQueries(lastMinute)) : "–",
     formatOutcomes(lastMinute) + (takeoverCount > 0 ? warning : ""),
     errorCount + takeoverCount > 0 ? "failed" : "",
   );

@@ -6,7 +6,9 @@ import {
   createBadge,
   createElement,
   createFigure,
+  createSentences,
   createTable,
+  describeImpairment,
   formatBytes,
   formatCount,
   formatDuration,
@@ -16,6 +18,7 @@ import {
   setContent,
 } from "./elements.js";
 import { UnreachableError, fetchDocument } from "./requests.js";
+import { describeAbandonment } from "./tables.js";
 import { getMeaning } from "./terms.js";
 
 const REFRESH_DELAY_MILLIS = 2000;
@@ -29,7 +32,7 @@ export function createQueryPage(queryId) {
   return {
     id: "query",
     title: `Query ${abbreviateId(queryId)}`,
-    url: `v1/queries/${queryId}/profile`,
+    urls: [`v1/queries/${queryId}/profile`],
     getRefreshDelay: ({ query }) => (query.state === "running" ? REFRESH_DELAY_MILLIS : null),
     draw(report) {
       if (report !== latest) [previous, latest] = [latest, report];
@@ -53,7 +56,11 @@ function drawReport(report, earlierQuery) {
   if (!profile_error) figures.push(...createTaskFigures(query, stages));
   setContent("query-figures", ...figures);
   setContent("query-title", `Query ${query.query_id} `, createBadge(query.state));
-  setContent("query-origin", origin.filter(Boolean).join(" · "));
+  const panelLink = createElement("a", { href: `#panels/${query.fingerprint}` }, "Queries of this form");
+  setContent("query-origin", `${origin.filter(Boolean).join(" · ")} · `, panelLink);
+  const impairments = report.impaired_periods.map((period) => `Its driver ${describeImpairment(period)}.`);
+  const causes = [describeAbandonment(query), ...report.causes, ...impairments];
+  setContent("query-causes", ...createSentences(causes.filter(Boolean)));
   const button = document.getElementById("cancel");
   button.hidden = query.state !== "running";
   button.onclick = () => cancelQuery(query.query_id);
@@ -75,10 +82,17 @@ async function cancelQuery(queryId) {
     await fetchDocument(`v1/queries/${queryId}`, { method: "DELETE" });
     failedCancel = null;
   } catch (error) {
-    const reason = error instanceof UnreachableError ? "this node did not answer" : error.message;
+    const reason = error instanceof UnreachableError ? await explainMissingAnswer(error) : error.message;
     failedCancel = { queryId, message: `The cancel failed: ${reason}` };
   }
   if (location.hash.endsWith(queryId)) setContent("cancel-error", failedCancel?.message ?? "");
+}
+
+/** A cancel is a write to the ledger, and the overview needs no store. */
+async function explainMissingAnswer({ isTimeout }) {
+  const isNodeAlive = isTimeout && (await fetchDocument("v1/overview", {}).catch(() => null));
+  if (!isNodeAlive) return "this node did not answer";
+  return "the node answers, but the ledger's object store has not confirmed the cancel";
 }
 
 function createElapsedFigure({ elapsed_micros, row_count, takeover_count }, isEstimated) {

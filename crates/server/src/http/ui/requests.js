@@ -8,7 +8,9 @@ const SUGGESTED_NODE_COUNT = 3;
 /** The HTTP addresses to suggest if this node stops answering. */
 let otherAddresses = [];
 
-export class UnreachableError extends Error {}
+export class UnreachableError extends Error {
+  isTimeout = false;
+}
 
 export function setOtherNodes(nodes) {
   otherAddresses = nodes.slice(0, SUGGESTED_NODE_COUNT).map((node) => node.status.http_address);
@@ -26,7 +28,8 @@ export async function fetchDocument(url, options) {
     response = await fetch(new URL(url, base), { ...options, signal });
     body = await (response.ok ? response.json() : response.json().catch(() => null));
   } catch {
-    throw new UnreachableError("This node does not answer, so the figures below are out of date.");
+    const error = new UnreachableError("This node does not answer, so the figures below are out of date.");
+    throw Object.assign(error, { isTimeout: timeout.signal.aborted });
   } finally {
     clearTimeout(timer);
   }

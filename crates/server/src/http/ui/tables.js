@@ -11,7 +11,9 @@ import {
   formatDuration,
   formatThreadUse,
   formatTime,
+  setContent,
 } from "./elements.js";
+import { fetchDocument } from "./requests.js";
 
 /** `node` is a member or a departure. */
 export function getNodeState(node) {
@@ -24,7 +26,7 @@ export function createNodeTable(overview, previous) {
   const earlier = new Map(previous?.nodes.map((node) => [node.node_id, node.status]));
   const formatCpu = ({ node_id, status, last_seen_micros, has_lost_history }) => {
     const loss = has_lost_history ? ", history lost" : "";
-    if (last_seen_micros) return `last seen ${formatTime(last_seen_micros)}${loss}`;
+    if (last_seen_micros) return createElement("span", { class: "wrapped" }, `last seen ${formatTime(last_seen_micros)}${loss}`);
     if (!status || !earlier.get(node_id)) return null;
     const seconds = (overview.now_micros - previous.now_micros) / 1e6;
     const coreCount = (status.cpu_seconds - earlier.get(node_id).cpu_seconds) / seconds;
@@ -32,10 +34,13 @@ export function createNodeTable(overview, previous) {
   };
   const formatMemory = ({ memory_bytes, memory_limit_bytes }) =>
     createMeter(formatBytes(memory_bytes), memory_bytes / memory_limit_bytes);
+  const hasZones = overview.nodes.some((node) => node.zone !== null);
   const columns = [
     ["Node", (node) => createElement("code", { title: node.node_id }, abbreviateId(node.node_id))],
     ["State", (node) => createBadge(getNodeState(node))],
-    ["Peer address", (node) => node.peer_address],
+    hasZones
+      ? ["Zone", (node) => createElement("span", { title: node.peer_address }, node.zone ?? ""), "name"]
+      : ["Peer address", (node) => node.peer_address],
     ["Queries", (node) => node.status?.running_query_count, "number"],
     ["CPU", formatCpu, "number"],
     ["Memory", (node) => node.status && formatMemory(node.status), "number"],
@@ -48,7 +53,7 @@ export function createNodeTable(overview, previous) {
 
 const QUERY_COLUMNS = [
   ["Query", createQueryLink],
-  ["State", (query) => createBadge(query.state)],
+  ["State", (query) => createBadge(query.abandoned_after_micros === null ? query.state : "abandoned")],
   ["User", (query) => query.user, "name"],
   ["SQL", (query) => createElement("code", { title: query.sql }, query.sql), "fill"],
   ["Application", ({ application_name: name }) => createElement("span", { title: name }, name), "name"],
@@ -84,15 +89,31 @@ export function createFinishedTable(queries) {
 }
 
 export function createErrorTable(queries) {
-  const formatError = ({ error }) =>
-    createElement("span", { title: error.message }, `${error.kind}: ${error.message}`);
+  const formatError = (query) => {
+    const text = query.error ? `${query.error.kind}: ${query.error.message}` : describeAbandonment(query);
+    return createElement("span", { title: text }, text);
+  };
   const columns = QUERY_COLUMNS.toSpliced(3, 0, ["Error", formatError, "message"]);
   return createTable(columns, queries, "No statement got an error in the last hour.");
 }
 
+export function describeAbandonment({ abandoned_after_micros: micros }) {
+  return micros === null ? "" : `The client disconnected after ${formatDuration(micros)}.`;
+}
+
+function createCancelButton(nodeId, statementId) {
+  const button = createElement("button", { type: "button", "data-id": statementId }, "Cancel");
+  button.onclick = async () => {
+    const request = fetchDocument(`v1/nodes/${nodeId}/statements/${statementId}`, { method: "DELETE" });
+    setContent("planning-error", await request.then(() => "", (error) => `The cancel failed: ${error.message}`));
+  };
+  return button;
+}
+
 /** Only an accepted query has a page. */
-function createQueryLink({ query_id, state }) {
-  if (["planning", "refused", "rejected"].includes(state)) return null;
+function createQueryLink({ query_id, state, driver }) {
+  if (state === "planning") return createCancelButton(driver, query_id);
+  if (["refused", "rejected", "abandoned"].includes(state)) return null;
   const label = createElement("code", {}, abbreviateId(query_id));
   return createElement("a", { href: `#queries/${query_id}` }, label);
 }

@@ -9,6 +9,8 @@ const MEANINGS = {
   drained: "The node shut down after a drain",
   refused: "The cluster was busy, and ran nothing of the query",
   rejected: "The statement failed before it was accepted, or its result could not be sent",
+  abandoned: "The client disconnected before the outcome, as after its own timeout",
+  queue: "Waiting to be planned: admission, and forwarding to another node",
   worker: "No node has started the query's next tasks",
   memory: "Other tasks must first release memory",
   input: "Reading from the object store or from peers",
