@@ -77,7 +77,7 @@ struct Symptoms {
 impl Capacity {
     pub(crate) fn new(overview: &Overview, latencies: &LatencySeries) -> Self {
         let symptoms = Symptoms::new(overview, latencies);
-        let Symptoms { resources, effect, .. } = &symptoms;
+
         let bottleneck = symptoms.find_bottleneck();
         let statuses = overview.nodes.iter().filter_map(|node| node.status.as_ref());
         let active_node_count =
@@ -111,7 +111,7 @@ impl Capacity {
             [zone] => format!("zone {zone} is lost, and "),
             zones => format!("zones {} are lost, and ", zones.join(", ")),
         };
-        let effect = effect.as_ref().map_or(String::new(), |effect| format!("{effect}; "));
+        let effect = symptoms.effect.as_ref().map_or(String::new(), |effect| format!("{effect}; "));
         let noun = if required_node_count == 1 { "node" } else { "nodes" };
         let mut summary = format!(
             "{loss}{finding}; {effect}with {usage}, the load needs about {required_node_count} \

@@ -843,3 +843,75 @@ fn critical_path_passes_through_the_copy_that_won() {
 fn create_grants(user: &str) -> Grants {
     Grants::new(user, vec![TablePattern::ALL], WorkloadClass::Dashboard)
 }
+
+#[tokio::test]
+async fn abandoned_query_is_counted_once_in_either_order() {
+    let cluster = TestCluster::start(2);
+    let (class, elapsed) = (WorkloadClass::Dashboard, Duration::from_secs(3));
+    let abandon_query = |id| cluster.monitors[0].abandon_query(NodeId(1), id, class, elapsed);
+    let manifest = create_manifest(NodeId(1), "maria");
+
+    abandon_query(manifest.header.query_id).await;
+    abandon_query(manifest.header.query_id).await;
+    cluster.monitors[1].history.record_outcome(&manifest, QueryProfile::default());
+    abandon_query(manifest.header.query_id).await;
+    abandon_query(cluster.finish_query(1, "maria", 1)).await;
+
+    let overview = cluster.monitors[0].get_overview(&Grants::default()).await;
+    let [hour] = &overview.last_hour[..] else { panic!("expected one class") };
+    assert_eq!((hour.success_count, hour.abandonment_count), (1, 1));
+    assert!(hour.p99_micros >= Some(3_000_000));
+    assert!(overview.queries.errors[0].abandoned_after_micros >= Some(3_000_000));
+}
+
+#[tokio::test]
+async fn costs_keep_their_totals_and_the_costly_panel_among_many_cheap_ones() {
+    let cluster = TestCluster::start(2);
+    for index in 0..5000 {
+        let is_costly = index % 1000 == 1;
+        let mut manifest =
+            create_manifest(NodeId(index % 2), if is_costly { "omar" } else { "maria" });
+        manifest.header.sql =
+            if is_costly { format!("SELECT {index} FROM big") } else { format!("SELECT c{index}") };
+        let elapsed_micros = if is_costly { 9_000_000 } else { 1000 };
+        let profile = QueryProfile { elapsed_micros, ..Default::default() };
+        cluster.monitors[index as usize % 2].history.record_outcome(&manifest, profile);
+    }
+
+    let monitor = &cluster.monitors[0];
+    let rows = monitor.rank_costs(&Grants::default(), CostSelection::default()).await.rows;
+    assert!(rows.len() <= 2 * 2 * 64 + 1);
+    assert_eq!(rows.iter().map(|row| row.query_count).sum::<u64>(), 5000);
+    let costly = rows.iter().find(|row| row.sql.as_deref() == Some("select ? from big")).unwrap();
+    assert_eq!(costly.query_count, 5);
+    let rows = monitor.rank_costs(&create_grants("omar"), CostSelection::default()).await.rows;
+    assert_eq!(Vec::from_iter(rows.iter().map(|row| row.query_count)), [5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_zone_keeps_its_samples_and_a_pause_is_recorded() {
+    let cluster = TestCluster::start(3);
+    let started_at = std::time::Instant::now();
+    for seconds in [0, 1, 15] {
+        cluster.monitors[1].history.record_sample(ResourceSample {
+            taken_at: started_at + Duration::from_secs(seconds),
+            condition: NodeCondition::Active,
+            thread_count: 4,
+            demand_thread_count: 0.0,
+            cached_bytes: 0,
+            cache_capacity_bytes: 0,
+            cpu_time: Duration::from_secs(2 * seconds),
+            reloaded_bytes: 0,
+            refused_connection_count: 0,
+        });
+    }
+    tokio::spawn(Arc::clone(&cluster.monitors[1]).run_replication());
+    sleep(2 * REPLICATION_INTERVAL).await;
+    cluster.paused.lock().insert(NodeId(1));
+
+    let overview = cluster.monitors[0].get_overview(&Grants::default()).await;
+
+    assert!(overview.capacity.summary.starts_with("Zone z1 is lost"));
+    let periods = overview.impaired_periods.iter().map(|it| (it.node_id, it.impairment));
+    assert_eq!(Vec::from_iter(periods), [(NodeId(1), crate::resources::Impairment::Paused)]);
+}

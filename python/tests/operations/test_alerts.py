@@ -88,7 +88,8 @@ class Observer:
         assert self.count_by_metrics() == self.client_counts
         self.page.reload()
         expected = ", ".join(f"{self.client_counts[name]:,} {name}" for name in OUTCOMES)
-        expect(self.page.locator("#last-hour")).to_have_text(f"Last hour: {expected}, 0 cancelled")
+        expected = f"Last hour: {expected}, 0 cancelled, 0 abandoned"
+        expect(self.page.locator("#last-hour")).to_have_text(expected)
 
     def assert_alerts_start(self, earlier_samples: dict[str, float], *alert_names: str) -> None:
         """Give promtool five minutes of `earlier_samples`, and then the current samples."""

@@ -93,11 +93,8 @@ def test_explain_analyze_accounts_for_every_task_and_all_the_time(cluster):
     path = f"/v1/queries/{text.split()[1]}/profile"
     report = call_api(cluster, "maria", "GET", path, node_index=1).json()
     steps = report["critical_path"]
-    assert [step["kind"] for step in (steps[0], steps[1], steps[-1])] == [
-        "catalog",
-        "planning",
-        "commit",
-    ]
+    kinds = [step["kind"] for step in steps if step["kind"] != "queue"]
+    assert [kinds[0], kinds[1], kinds[-1]] == ["catalog", "planning", "commit"]
     boundaries = [0] + [step["end_micros"] for step in steps]
     assert [step["start_micros"] for step in steps] == boundaries[:-1]
     assert boundaries[-1] == report["query"]["elapsed_micros"]

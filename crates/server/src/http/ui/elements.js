@@ -17,20 +17,20 @@ function fillElement(element, attributes, children) {
   return element;
 }
 
-/** By ID, the latest children of the elements that are pressed or have selected text. */
+/** By ID, the latest children of the elements whose update is deferred. */
 const deferredContents = new Map();
-/** A click is lost if its element is replaced between the press and the release. */
-let pressedElement = null;
+/** A click is lost if its element is replaced or moved between the press and the release. */
+let isControlPressed = false;
 
 function applyDeferredContents() {
   for (const [id, children] of [...deferredContents]) setContent(id, ...children);
 }
 
 document.addEventListener("selectionchange", applyDeferredContents);
-document.addEventListener("pointerdown", ({ target }) => (pressedElement = target));
-for (const type of ["pointerup", "pointercancel", "contextmenu"]) {
+document.addEventListener("pointerdown", ({ target }) => (isControlPressed = !!target.closest("a, button")));
+for (const type of ["pointerup", "pointercancel", "contextmenu", "dragend"]) {
   document.addEventListener(type, () => {
-    pressedElement = null;
+    isControlPressed = false;
     // The click follows this event.
     setTimeout(applyDeferredContents);
   });
@@ -42,7 +42,7 @@ export function setContent(id, ...children) {
   const isSelected = !selection.isCollapsed && element.contains(selection.anchorNode);
   const text = children.map((child) => child.textContent ?? child).join("");
   const isPaused = isSelected && text !== element.textContent;
-  const isDeferred = isSelected || element.contains(pressedElement);
+  const isDeferred = isSelected || isControlPressed;
   if (isDeferred) deferredContents.set(id, children);
   else deferredContents.delete(id);
   element.classList.toggle("paused", isPaused);

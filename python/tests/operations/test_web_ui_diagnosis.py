@@ -1,0 +1,152 @@
+"""The web UI explains an overload, a small cache, a lost zone, a costly panel and timeouts."""
+
+import os
+import re
+import signal
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
+
+import psycopg
+import pytest
+from playwright.sync_api import Page, expect
+
+from support.browser import TIMEOUT_MILLIS, requires_chromium, run_browser
+from support.local_nodes import LocalNodes, call_api, connect_postgres, run_query, submit_query
+from support.nodes import wait_until
+from support.slow_clients import ENDLESS_QUERY, abandon_request
+
+PANEL_SQL = "SELECT sum(n) FROM sales.orders WHERE n % 1000 = {}"
+
+pytestmark = requires_chromium
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with run_browser() as browser:
+        yield browser
+
+
+@pytest.fixture
+def page(browser) -> Iterator[Page]:
+    with browser.new_page(viewport={"width": 1280, "height": 900}) as page:
+        page.set_default_timeout(TIMEOUT_MILLIS)
+        errors = []
+        page.on("pageerror", lambda error: errors.append(error))
+        yield page
+        assert errors == []
+
+
+@pytest.fixture
+def nodes(binary_directory, tmp_path) -> Iterator[LocalNodes]:
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        nodes.write_table("sales.orders", {"n": range(100_000)}, file_count=10)
+        yield nodes
+
+
+@contextmanager
+def send_dashboards(node: dict, sql: str, client_count: int) -> Iterator[None]:
+    """Each query has another number in place of the `{}` in `sql`."""
+    is_stopped = threading.Event()
+
+    def run_client(number: int) -> None:
+        while not is_stopped.wait(0.05):
+            number += client_count
+            with suppress(psycopg.errors.InsufficientResources):
+                run_query(node, sql.format(number), "dashboard")
+
+    with ThreadPoolExecutor(client_count) as pool, ExitStack() as stack:
+        stack.callback(is_stopped.set)
+        for index in range(client_count):
+            pool.submit(run_client, index)
+        yield
+
+
+def test_overload_asks_for_more_nodes(nodes, page):
+    node = nodes.start_node("--threads=1")
+    with send_dashboards(node, PANEL_SQL, client_count=24):
+        page.goto(f"http://{node['http']}")
+        pattern = r"CPU limits the cluster.*needs about [2-9]\d* nodes and has 1"
+        expect(page.locator("#capacity")).to_contain_text(re.compile(pattern))
+        expect(page.locator("#cpu")).to_contain_text("of 1 thread in use")
+
+
+def test_small_cache_asks_for_memory(nodes, page):
+    node = nodes.start_node("--memory-cache-limit=1MiB")
+    with send_dashboards(node, PANEL_SQL, client_count=2):
+        page.goto(f"http://{node['http']}")
+        expect(page.locator("#capacity")).to_contain_text("The cache is too small")
+        expect(page.locator("#reads")).to_contain_text("of 1 MiB")
+
+
+def test_lost_zone_is_named_and_the_node_table_is_not_clipped(nodes, page):
+    node, lost = nodes.start_node("--zone=east"), nodes.start_node("--zone=west")
+    wait_until(lambda: "west" in str(call_api(node, "/v1/overview").json()["resources"]))
+
+    os.kill(lost["pid"], signal.SIGKILL)
+
+    page.goto(f"http://{node['http']}")
+    expect(page.locator("#capacity")).to_contain_text("Zone west is lost")
+    expect(page.locator("#nodes")).to_contain_text("last seen")
+    assert page.locator("#nodes").evaluate("it => it.scrollWidth <= it.clientWidth")
+
+
+def test_costly_panel_is_found_and_its_page_names_the_filter(nodes, page):
+    node = nodes.start_node()
+    for number in range(3):
+        run_query(node, PANEL_SQL.format(number), "dashboard")
+        run_query(node, f'SELECT {number} AS "<b>cheap"', "dashboard")
+    page.goto(f"http://{node['http']}")
+
+    page.get_by_role("link", name="Costs").click()
+    expect(page.locator("#ranking tbody tr")).to_contain_text(["sales.orders", "<b>cheap"])
+    page.get_by_role("searchbox").fill("ORDERS")
+    expect(page.locator("#ranking tbody tr")).to_have_count(1)
+    page.locator("#ranking a").click()
+
+    expect(page.locator("#panel-causes")).to_contain_text("The filter on n prunes nothing")
+    expect(page.locator("#panel-users")).to_contain_text("dashboard")
+    page.get_by_role("link", name="Slowest query").click()
+    expect(page.locator("#query-causes")).to_contain_text("10 of the 10 files of sales.orders")
+    expect(page.locator("#timeline")).to_contain_text("reading input")
+
+
+def test_clients_that_time_out_are_in_the_headline_and_the_chart(nodes, page):
+    node = nodes.start_node("--dashboard-latency-objective=1s")
+    query_id = submit_query(node, ENDLESS_QUERY, "dashboard")
+    abandon_request(node, f"/v1/queries/{query_id}/result", 1.5)
+
+    page.goto(f"http://{node['http']}")
+
+    expect(page.locator("#capacity")).to_contain_text("the clients of 100% of dashboards time out")
+    expect(page.locator("#totals")).to_contain_text("1 abandoned")
+    expect(page.locator("#latency path.p99")).to_have_attribute("d", re.compile("M"))
+    page.goto(f"http://{node['http']}/#queries/{query_id[:8]}")
+    expect(page.locator("#query-causes")).to_contain_text("The client disconnected after")
+
+
+def test_refused_connections_are_reported(nodes, page):
+    nodes.config_path.write_text("max_connections = 16")
+    node = nodes.start_node()
+    with ExitStack() as stack, pytest.raises(psycopg.OperationalError, match="too many"):
+        for _ in range(100):
+            stack.enter_context(connect_postgres(node))
+
+    page.goto(f"http://{node['http']}")
+
+    expect(page.locator("#capacity")).to_contain_text("max_connections limits the cluster")
+
+
+def test_link_opens_when_the_page_refreshes_during_the_click(nodes, page):
+    node = nodes.start_node()
+    query_id = submit_query(node, "SELECT 1")
+    page.goto(f"http://{node['http']}")
+    page.locator("#finished a").hover()
+
+    page.mouse.down()
+    for _ in range(2):
+        page.wait_for_event("response")
+    page.mouse.up()
+
+    expect(page.locator("#query-title")).to_contain_text(query_id)
