@@ -23,13 +23,13 @@ impl Display for QueryReport {
         let nodes = format_count(query.node_count.into(), "node");
         writeln!(formatter, "{compute} of compute on {nodes}")?;
 
-        self.causes.iter().try_for_each(|cause| writeln!(formatter, "  {cause}"))?;
         writeln!(formatter, "Critical path:")?;
         for step in &self.critical_path {
             let micros = step.end_micros - step.start_micros;
             let percent = 100.0 * micros as f64 / query.elapsed_micros as f64;
             writeln!(formatter, "  {:>9} {percent:>3.0}%  {step}", format_micros(micros))?;
         }
+        self.causes.iter().try_for_each(|cause| writeln!(formatter, "{cause}"))?;
         (0..)
             .zip(&self.stages)
             .try_for_each(|(index, stage)| write!(formatter, "Stage {index}: {stage}"))

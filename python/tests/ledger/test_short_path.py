@@ -120,9 +120,13 @@ def test_unconfirmed_shared_write_gives_an_error_and_is_recorded_once(nodes, sto
     is_armed.clear()
 
     assert replies[-1].json()["error"]["code"] == "58030"
-    counter = 'shoal_queries_total{class="analyst",state="succeeded"}'
+    counter = 'shoal_queries_finished_total{class="analyst",state="succeeded"}'
     manifest_count = len(list(store.root.glob("ledger/results/*/*.manifest")))
     wait_until(lambda: get_metric(node, counter) == manifest_count)
+    # For its client the last statement has failed, and it is not counted as a success too.
+    counter = 'shoal_queries_total{{class="analyst",state="{}"}}'
+    counts = [get_metric(node, counter.format(state)) for state in ["succeeded", "rejected"]]
+    assert counts == [manifest_count - 1, 1]
 
 
 def test_query_that_started_on_a_stale_table_starts_again(nodes, store):
