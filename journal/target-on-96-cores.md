@@ -46,3 +46,8 @@ One node had read 10 GB from the store, only 3 GB of it for winning tasks. The e
 
 Why are queries refused in the healthy phase, with half of the CPU idle? The daily cluster does not show it. This run records each node's counters and
 its threads' CPU time every 2 s, through a compaction, a replacement and a silent zone. The next build then runs on the same lake, to see which fixes hold.
+
+## The question before the fourth set of machines
+
+Do the fixes for compactions and stuck nodes remove the refusals on 96 cores? And if not, do twice the cores and memory, as 24 nodes of 8 threads?
+The second answer chooses the size of the long run, which costs four times as much as this one.
