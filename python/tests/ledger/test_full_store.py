@@ -3,17 +3,22 @@
 import os
 import signal
 import threading
+import time
 from contextlib import suppress
 
 import pytest
 import requests
 
 from ledger.test_ledger_retention import (
+    DAY_SECONDS,
+    age_query,
     fetch_result,
+    list_objects,
     list_result_files,
     save_result,
     start_proxied_node,
     stop_nodes,
+    stop_nodes_after_cleanup,
 )
 from support.http_mocks import forward_request
 from support.local_nodes import LocalNodes, call_api, is_ready, submit_query
@@ -160,3 +165,28 @@ def test_storage_limit_leaves_room_for_every_outcome_across_a_crash(nodes, store
     wait_until(lambda: not list_result_files(store))
     assert len(fetch_result(node, save_result(node, MD5_SQL))) == 60000
     assert refused_paths == []
+
+
+UNLOGGED_MANIFEST_STAYS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="CRASH-9: the log's row must be written first"
+)
+
+
+@pytest.mark.parametrize("log_days", [0, pytest.param(7, marks=UNLOGGED_MANIFEST_STAYS)])
+def test_store_that_is_over_its_quota_by_more_than_the_reserve_is_collected(nodes, store, log_days):
+    node = nodes.start_node(f"--query-log-days={log_days}", environment=store.get_environment())
+    query_id = save_result(node)
+    stop_nodes_after_cleanup(nodes)
+    query_id = age_query(nodes, query_id, 2 * DAY_SECONDS)
+
+    def refuse_writes(request, body):
+        is_full = request.command == "PUT" and list_objects(nodes, query_id)
+        if is_full and not request.path.endswith("/cluster"):
+            return NO_SPACE_REPLY
+        return forward_request(store, request, body)
+
+    start_proxied_node(nodes, store, refuse_writes)
+    deadline = time.monotonic() + 20
+    while list_objects(nodes, query_id) and time.monotonic() < deadline:
+        time.sleep(0.1)
+    assert not list_objects(nodes, query_id)
