@@ -46,6 +46,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The choice of libraries](libraries.md)
 - [Staying within the memory limit](memory.md)
 - [Benchmarks of earlier commits](earlier-benchmarks.md)
+- [Memory limits and skew at earlier commits](earlier-memory-and-skew.md)
 - [The mixed benchmark](mixed-benchmark.md)
 - [Monitoring without a coordinator](monitoring.md)
 - [A `numeric` with a scale for each value](numeric.md)

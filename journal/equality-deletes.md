@@ -24,4 +24,7 @@ A partition's position delete files are extended in the same way as its keys. CP
 
 `python -m shoal_panels.scaling deletes` repeats this measurement; [Scans](../docs/measurements/scans.md#growth) has its figures.
 
+**A bit filter.** A row group without a mask, as after a compaction or on a new node, still tests each row against each run. That was up to 23% of
+[an indexed join's first query](join-indexes.md#after-a-compaction-and-on-a-new-node). A run of up to 65,536 keys now has 64 bits for each, which reject 98% of the absent keys with one load.
+
 **Limits.** Every query's plan lists and hashes its delete files, which takes about 1 ms for each 700. Simultaneous queries at different snapshots may both decode a new file. A group that exceeds the cache is decoded again for each new data file.

@@ -104,6 +104,37 @@ derived structures do. That query pays what the first would have: 4,946 against 
 
 Indexes, key sets and joined columns of 32 KiB or more are also written to the disk cache. A test shows that they are read back; that gain was not timed.
 
+## After a compaction, and on a new node
+
+On 96 cores, queries were refused around each compaction, and join indexes were a suspect. Every index of a rewritten file is created again by the first query that reads it, once for the probe
+table and once for the build table, on each node that runs the probe split. Only pairs whose key sets intersect are created, and one attempt on a node creates each.
+
+At `38c4e9f2`, on four one-thread nodes with the dense lake's rows a day, the delays of one day took 1.6 CPU-seconds after the compaction of shipments and 0.7 after that of events, against 0.06 warm. The margin took 0.6 and 0.9.
+Scaled to 24 nodes, that is an estimated 20 CPU-seconds in the 18 s of a compaction, or about 1% of the cluster. So indexes were **not** the cause; [incremental states](incremental-states.md) took most of the added CPU.
+
+| In the profile | Share | Remedy |
+|---|---|---|
+| Decompressing the new files, the build side's on every node. Eight concurrent queries did it roughly three times over | 15% to 22% | Concurrent queries now gather an index's columns once. The scan separately began to [read through replicas](../docs/caching.md#reads-through-peers) |
+| Testing a new file's rows against equality deletes | 6% to 23% | [A bit filter](equality-deletes.md) |
+| The lookup table of a whole day, for each million probe rows | 5% to 8% with its page faults | None. Restricting it by the probe's key set might save half of that |
+
+The columns of each build split were also read one split after another. Now all that a million probe rows need are requested at once.
+Three alternating runs of `38c4e9f2` and `9cca0cdb` had two nodes of two threads and the `s3` profile, under a load of 30 to 50. Answers were equal in the first row, and not compared in the others.
+The changes were not switched off one by one. The CPU time should be due to the filter and the shared gathering, and the cold latency to the concurrent requests.
+
+| Measure | Before | After |
+|---|---|---|
+| CPU-seconds of both panels across a compaction, with four queries at once | 6.2, 7.2, 6.2 | 5.2, 5.3, 5.0 |
+| Milliseconds of the margin on cold nodes, files of 2 MB | 911, 1,096, 907 | 710, 647, 685 |
+| The delays | 962, 1,112, 913 | 770, 674, 651 |
+| The margin, files under 1 MiB and 28 commits | 1,166, 1,267, 1,045 | 1,161, 1,178, 1,120 |
+| The delays | 998, 915, 951 | 890, 970, 838 |
+
+The target's small files were expected to gain most, at one round trip each. They gained nothing, because the read of a small file's footer already caches all its chunks.
+
+Two other panels were profiled and left alone. `grafana_latest_event` has many tasks because every shuffle of a query has a bucket for each 16 MiB scanned, but its last 78 took 0.14 ms together.
+`grafana_carrier_totals` takes 15 ms over a day and 18 ms over four, so its cost is presumably that of the newest days' small files; no function had over 11%.
+
 ## What failed, and wrong guesses
 
 - **A second wrong answer.** The matches of one probe row were in an order that depended on which side had the lookup table. An index that was created twice,

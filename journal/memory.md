@@ -59,7 +59,7 @@ run each. Each row adds to the one above.
 Reclaiming earlier did little, because the memory was in use. A scan held what it loaded twice while
 copying it, and a slice of a spilled block kept the whole block. After a query, mimalloc also retained
 about 140 MiB, which fell to 40 MiB in the last row. The sorts of the first two rows failed when the
-stand-in's disk filled up, which may have raised their peaks. The [final run](../docs/measurements/memory-and-skew.md#ten-times-the-memory)
+stand-in's disk filled up, which may have raised their peaks. The [final run](earlier-memory-and-skew.md#ten-times-the-memory)
 was slower than the second row, at 299 s against 216 s for the join, but its stand-in was on another machine.
 
 ## Memory that no budget counted

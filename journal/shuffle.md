@@ -7,7 +7,7 @@ finished, or the producers can push them while they compute. On 40 nodes, the co
 join waited for their inputs ten times as long as they computed.
 
 All figures are from 40 one-thread nodes on 20 two-core virtual machines, whose software tunnels share
-those cores. The lakes and the queries are those of [the manual](../docs/measurements/memory-and-skew.md).
+those cores. The lakes and the queries are those of [the runs of `861cac4`](earlier-memory-and-skew.md).
 The variants ran alternately, and DuckDB confirmed every answer.
 
 ## Pulled or pushed

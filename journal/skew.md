@@ -91,7 +91,7 @@ for the percentile. Each row adds to the one above.
 ## Each remedy's gain and cost
 
 Each query uses one remedy that `--disable skew` turns off. The gain is the skewed tables' median time
-without it over that with it, from [the manual's runs](../docs/measurements/memory-and-skew.md#a-hot-key) under load. The
+without it over that with it, from [the runs of `861cac4`](earlier-memory-and-skew.md#a-hot-key) under load. The
 cost is for uniform keys on the same cluster without load, at `0b79c5a`: medians of three alternating runs.
 
 | Remedy | Query | Gain | Seconds, off / on | Compute seconds, off / on |
@@ -131,6 +131,6 @@ shuffles 21 GiB in this mode, and took 96 s there when repeated.
 The fault suite found no violation in 3,759 accepted queries, with 363 takeovers. Of the 3,568 that
 count towards its success share, one failed, with `58030`.
 
-The [measured ratios](../docs/measurements/memory-and-skew.md#a-hot-key) of skewed to uniform vary with the bursts of
+The [measured ratios](earlier-memory-and-skew.md#a-hot-key) of skewed to uniform vary with the bursts of
 dashboards. A series on a build shortly before `861cac4` had 1.36 for `group_by`, 1.28 for `window`, and 1.20 for
 `hot_key_join` and `percentile`.

@@ -13,3 +13,6 @@ Its move of a top-n below a join did the same, which `ORDER BY … LIMIT` over t
 
 **Also.** The rule that turns outer joins into inner ones inlined nested subqueries without aliases in the same way. It now skips such a filter. `python/tests/sql/test_chained_queries.py` runs chains
 of 36 steps on a node, below filters, aggregates, joins and sorts.
+
+**A regression.** Pruning files by a join's small input (`bb4e9b1c`) inlined select lists once more, in `catalog/join_pruning.rs`. Its conditions are now bounded too.
+The suspects were two later commits that had changed the optimiser's rules; a search for every substitution of columns found it. The tests now have joins and subqueries of each kind above a chain.
