@@ -87,6 +87,16 @@ impl StagePolicy {
         MIN_GAIN + context.congestion_delay + DEVIATION_FACTOR * self.estimator.get_deviation()
     }
 
+    /// Returns for how long a loading batch is presumed to fetch the outputs of other stages. After that,
+    /// a scan is presumed to read its own files, which another replica may have cached.
+    fn get_max_fetch_time(&self) -> Duration {
+        match (self.has_inputs, &self.replicas) {
+            (false, _) => Duration::ZERO,
+            (true, Some(_)) => MIN_BLOCKED_TIME / 2,
+            (true, None) => NEVER,
+        }
+    }
+
     /// Returns the time until `owner` has finished its queue.
     fn estimate_queue_finish(
         &self,
@@ -120,11 +130,9 @@ impl StagePolicy {
         let latency = self.estimator.estimate_latency(cost, is_cold);
         let due = if context.peers.is_excluded(lease.worker) {
             lease.granted_at + EXCLUDED_SLOWDOWN * (MIN_GAIN + latency)
-        } else if self.has_inputs {
-            // A copy would wait as long for the same holders, and add to their load.
-            lease.loading_at + latency
         } else {
-            lease.granted_at + latency
+            // A copy would wait as long for the same holders, and add to their load.
+            lease.loading_at.min(lease.granted_at + self.get_max_fetch_time()) + latency
         };
         (due - context.now).max(OVERDUE_BATCH_FACTOR * (context.now - due))
     }
@@ -343,7 +351,8 @@ impl Policy {
             || context.peers.is_excluded(lease.worker)
             || (stage.estimator.is_calibrated()
                 && context.repeat_budget.has_credit(finish_time)
-                && !(stage.has_inputs && lease.is_loading));
+                && !(lease.is_loading
+                    && context.now < lease.granted_at + stage.get_max_fetch_time()));
         let time_limit = finish_time.checked_sub(backlog + stage.compute_min_gain(context))?;
         if !may_copy
             || stage.estimator.estimate_latency(cost, false) >= time_limit
@@ -373,8 +382,13 @@ impl Policy {
                 .map(|&(cost, is_cold)| stage.estimator.estimate_cpu_time(cost, is_cold));
             // If the batch is heavy rather than slow, its copies take as long as it has.
             let cpu_time: Duration = cpu_times.sum();
-            let deposit = (lease.renewed_at - lease.granted_at).saturating_sub(cpu_time);
-            context.repeat_budget.charge_time(cpu_time + deposit);
+            let charge = cpu_time.max(lease.renewed_at - lease.granted_at);
+            context.repeat_budget.charge_time(charge);
+            // Another zone has cached the tasks that a departed node left to a cold successor.
+            let deposit = charge.saturating_sub(match self.has_remote_replicas {
+                true => stage.estimator.estimate_compute_time(cost),
+                false => cpu_time,
+            });
             if finish_time >= MIN_BLOCKED_TIME {
                 self.stages[index].deposits.push((tasks.clone(), deposit));
             }

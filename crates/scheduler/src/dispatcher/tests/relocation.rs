@@ -1,4 +1,5 @@
 use super::*;
+use crate::policy::RepeatBudget;
 
 const TASK_COUNT: u64 = 240;
 const TASK_TIME: Duration = Duration::from_millis(50);
@@ -6,14 +7,27 @@ const VICTIM: NodeId = NodeId(1);
 
 /// Starts a dashboard on the last node. The nodes from `first_warm_index` on are warm.
 fn start_dashboard(member_count: u64, task_count: u64, first_warm_index: u64) -> TestDriver {
+    start_dashboard_after(Vec::new(), member_count, task_count, first_warm_index)
+}
+
+/// Like [`start_dashboard`], with a scan to which each of `stages` is broadcast.
+fn start_dashboard_after(
+    mut stages: Vec<Stage>,
+    member_count: u64,
+    task_count: u64,
+    first_warm_index: u64,
+) -> TestDriver {
     let mut context = create_context(member_count, member_count);
     (first_warm_index..=member_count).for_each(|index| context.peers.set_warm(NodeId(index), true));
     let cost_bytes = TASK_TIME.as_nanos() as u64;
     let create_task =
         |locality_key| ScanTask { descriptor: Bytes::new(), locality_key, cost_bytes };
-    let stage =
-        Stage { tasks: Tasks::Scan((0..task_count).map(create_task).collect()), ..create_scan(0) };
-    let mut driver = TestDriver::with_class(context, WorkloadClass::Dashboard, vec![stage]);
+    let inputs =
+        (0..stages.len() as u32).map(|stage| StageInput { stage, mode: InputMode::Broadcast });
+    let (tasks, inputs) =
+        (Tasks::Scan((0..task_count).map(create_task).collect()), inputs.collect());
+    stages.push(Stage { tasks, inputs, ..create_scan(0) });
+    let mut driver = TestDriver::with_class(context, WorkloadClass::Dashboard, stages);
     driver.dispatcher.start(&mut driver.context);
     driver
 }
@@ -33,10 +47,13 @@ impl TestDriver {
     fn run_without_victim(&mut self) -> bool {
         for worker in (1..=MEMBER_COUNT).map(NodeId).filter(|&id| id != VICTIM) {
             while let Some(attempt_id) = self.claim_batch(worker) {
-                let tasks = &self.dispatcher.table.get_lease(attempt_id).unwrap().batch.tasks;
-                assert!(
-                    tasks.iter().all(|&task| self.dispatcher.policy.is_replica(0, task, worker))
-                );
+                let batch = &self.dispatcher.table.get_lease(attempt_id).unwrap().batch;
+                let tasks = &batch.tasks;
+                assert!(tasks.iter().all(|&task| self.dispatcher.policy.is_replica(
+                    batch.stage,
+                    task,
+                    worker
+                )));
                 let compute_time = TASK_TIME * tasks.len() as u32;
                 let summary = OutputSummary { compute_time, ..Default::default() };
                 let finished = FinishedAttempt { summary, inline_output: None };
@@ -64,6 +81,46 @@ fn late_batch_is_copied_to_its_other_replicas() {
         assert!(!driver.run_without_victim());
         driver.advance_clock(age);
         assert_eq!(driver.run_without_victim(), expected);
+    }
+}
+
+#[test]
+fn scan_with_an_input_is_copied_once_it_has_loaded_for_long() {
+    for (age, expected) in [(8 * TASK_TIME, false), (40 * TASK_TIME, true)] {
+        let mut driver = start_dashboard_after(vec![create_scan(1)], MEMBER_COUNT, TASK_COUNT, 1);
+        driver.run_batch(1);
+        let attempt_id = driver.claim_batch(VICTIM).unwrap();
+        assert!(!driver.run_without_victim());
+        for _ in 0..10 {
+            let renewals = vec![Renewal { attempt_id, is_loading: true, is_blocked: false }];
+            driver.dispatcher.handle_renewals(&mut driver.context, VICTIM, renewals);
+            driver.advance_clock(age / 10);
+        }
+        assert_eq!(driver.run_without_victim(), expected);
+    }
+}
+
+#[test]
+fn copies_of_stuck_batches_exhaust_the_budget_only_if_they_lose() {
+    for (has_copy_won, expected_count) in [(true, 10), (false, 3)] {
+        let mut budget = RepeatBudget::new();
+        let is_copied = |_: &u32| {
+            let mut driver = start_dashboard(MEMBER_COUNT, TASK_COUNT, 1);
+            driver.claim_batch(VICTIM);
+            driver.run_without_victim();
+            std::mem::swap(&mut driver.context.repeat_budget, &mut budget);
+            driver.context.now += 40 * TASK_TIME;
+            let attempt_id = driver.dispatcher.table.list_leases().next().unwrap().attempt_id;
+            driver.dispatcher.table.extend_leases(driver.context.now);
+            let renewals = vec![Renewal { attempt_id, is_loading: false, is_blocked: false }];
+            driver.dispatcher.handle_renewals(&mut driver.context, VICTIM, renewals);
+            driver.dispatcher.handle_timeout(&mut driver.context);
+            let is_copied = driver.dispatcher.policy.list_preferred_nodes().any(|it| it != VICTIM);
+            assert!(!has_copy_won || driver.run_without_victim());
+            std::mem::swap(&mut driver.context.repeat_budget, &mut budget);
+            is_copied
+        };
+        assert_eq!((0..10).filter(is_copied).count(), expected_count);
     }
 }
 
