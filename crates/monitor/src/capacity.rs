@@ -6,7 +6,7 @@ use shoal_core::WorkloadClass;
 
 use crate::NodeCondition;
 use crate::causes::Activity;
-use crate::latency::{INTERVAL_MICROS, LatencySeries, round_down};
+use crate::latency::{INTERVAL_MICROS, LatencySeries, PeriodSummary, round_down};
 use crate::overview::Overview;
 use crate::resources::ResourceUse;
 
@@ -47,6 +47,8 @@ pub(crate) enum Bottleneck {
     Ledger,
     /// Single queries take long on a cluster that has free threads.
     Queries,
+    /// Clients disconnect although they would be answered within the objective.
+    Clients,
 }
 
 impl Bottleneck {
@@ -59,6 +61,7 @@ impl Bottleneck {
             Self::Store => "store",
             Self::Ledger => "ledger",
             Self::Queries => "queries",
+            Self::Clients => "clients",
         }
     }
 }
@@ -68,8 +71,12 @@ struct Symptoms {
     resources: ResourceUse,
     /// Of the queries of both classes.
     refused_share: f32,
-    /// How clients are affected, if the objective is missed.
-    effect: Option<String>,
+    /// Whether over 1% of dashboards have taken, or have been running for, longer than the objective.
+    is_late: bool,
+    /// Whether most nodes cannot reach the ledger.
+    is_isolated: bool,
+    /// How clients are affected, if they are.
+    effects: Vec<String>,
     /// What dashboards waited for the longest.
     activity: Option<Activity>,
 }
@@ -86,15 +93,14 @@ impl Capacity {
         if bottleneck == Some(Bottleneck::Cpu) {
             required_node_count = required_node_count.max(active_node_count + 1);
         }
-        let usage = format!("{} of the CPU in use", format_share(symptoms.get_utilization()));
         let finding = match bottleneck {
             None => "nothing limits the cluster".to_owned(),
             Some(Bottleneck::Cpu) => "CPU limits the cluster".to_owned(),
             Some(Bottleneck::Connections) => {
-                "max_connections limits the cluster, which refuses connections".to_owned()
+                "the limit max_connections is reached, so connections are refused".to_owned()
             }
             Some(Bottleneck::Cache) => format!(
-                "the cache is too small: scans load {} of their bytes again, so add memory or \
+                "the cache is too small (scans load {} of their bytes again), so add memory or \
                  --cache-dir before nodes",
                 format_share(symptoms.get_reloaded_share())
             ),
@@ -102,24 +108,30 @@ impl Capacity {
                 "queries wait in planning, for the catalog or for table metadata".to_owned()
             }
             Some(Bottleneck::Store) => "queries wait for reads from the object store".to_owned(),
-            Some(Bottleneck::Ledger) => "queries wait for writes to the ledger".to_owned(),
-            Some(Bottleneck::Queries) => "single queries are slow, not the cluster".to_owned(),
+            Some(Bottleneck::Ledger) => "queries wait for the ledger's object store".to_owned(),
+            Some(Bottleneck::Queries) => {
+                "some queries are slow although threads are free".to_owned()
+            }
+            Some(Bottleneck::Clients) => "clients stop waiting within the objective".to_owned(),
         };
         let lost_zones = list_lost_zones(overview);
         let loss = match &lost_zones[..] {
             [] => String::new(),
-            [zone] => format!("zone {zone} is lost, and "),
-            zones => format!("zones {} are lost, and ", zones.join(", ")),
+            [zone] => format!("zone {zone:?} is lost, and "),
+            zones => format!("zones {:?} are lost, and ", zones.iter().format(", ")),
         };
-        let effect = symptoms.effect.as_ref().map_or(String::new(), |effect| format!("{effect}; "));
+        let effects = match &symptoms.effects[..] {
+            [] if bottleneck == Some(Bottleneck::Cpu) => ", but within the objective".to_owned(),
+            [] => String::new(),
+            effects => format!(": {}", effects.join(", ")),
+        };
+        let usage = format_share(symptoms.get_utilization());
         let noun = if required_node_count == 1 { "node" } else { "nodes" };
         let mut summary = format!(
-            "{loss}{finding}; {effect}with {usage}, the load needs about {required_node_count} \
-             {noun} and has {active_node_count}."
+            "{loss}{finding}{effects}; the load uses {usage} of the CPU and needs about \
+             {required_node_count} {noun}, with {active_node_count} active."
         );
-        if !summary.starts_with("max_connections") {
-            summary[..1].make_ascii_uppercase();
-        }
+        summary[..1].make_ascii_uppercase();
         Self { bottleneck, active_node_count, required_node_count, lost_zones, summary }
     }
 }
@@ -142,25 +154,35 @@ impl Symptoms {
         let objective_micros = overview.dashboard_objective_micros;
         let p99_micros = dashboards.and_then(|period| period.p99_micros).unwrap_or(0);
         let mut breakdown = latencies.sum_breakdowns(start_micros, WorkloadClass::Dashboard);
-        for query in &overview.queries.running {
-            if query.workload_class == WorkloadClass::Dashboard {
-                breakdown.add_time(Activity::find_current(query), query.elapsed_micros);
-            }
-        }
+        let running = overview.queries.running.iter();
+        let running = running.filter(|query| query.workload_class == WorkloadClass::Dashboard);
+        (running.clone())
+            .for_each(|it| breakdown.add_time(Activity::find_current(it), it.elapsed_micros));
+        let overdue_count = running.filter(|it| it.elapsed_micros > objective_micros).count();
+        let ended_count = dashboards.map_or(0, PeriodSummary::count_queries);
+        let is_overdue = overdue_count as f32 > MAX_UNSERVED_SHARE * ended_count as f32;
+        let latency_effect = match p99_micros > objective_micros {
+            true => Some(format!("dashboards have a p99 of {:.1} s", p99_micros as f64 / 1e6)),
+            false => is_overdue.then(|| "dashboards are running past the objective".to_owned()),
+        };
+        let is_late = latency_effect.is_some();
         let effects = [
             (refused_share > MAX_UNSERVED_SHARE)
                 .then(|| format!("{} of queries are refused", format_share(refused_share))),
             (abandoned_share > MAX_UNSERVED_SHARE).then(|| {
-                format!("the clients of {} of dashboards time out", format_share(abandoned_share))
+                let share = format_share(abandoned_share);
+                format!("the clients of {share} of dashboards time out or disconnect")
             }),
-            (p99_micros > objective_micros)
-                .then(|| format!("the p99 of dashboards is {:.1} s", p99_micros as f64 / 1e6)),
+            latency_effect,
         ];
-        let effect = Some(effects.into_iter().flatten().join(", ")).filter(|it| !it.is_empty());
+        let effects = effects.into_iter().flatten().collect();
+        let statuses = overview.nodes.iter().filter_map(|node| node.status.as_ref());
+        let isolated_count = statuses.filter(|it| it.condition == NodeCondition::Isolated).count();
+        let is_isolated = 2 * isolated_count > overview.nodes.len();
         // These two only repeat what another query, or an unknown step, waits for.
         let is_specific = |it: &Activity| !matches!(it, Activity::Following | Activity::Unfinished);
         let activity = breakdown.rank_activities().map(|(it, _)| it).find(is_specific);
-        Self { resources, refused_share, effect, activity }
+        Self { resources, refused_share, is_late, is_isolated, effects, activity }
     }
 
     fn get_utilization(&self) -> f32 {
@@ -176,29 +198,27 @@ impl Symptoms {
     }
 
     fn find_bottleneck(&self) -> Option<Bottleneck> {
-        if self.resources.refused_connection_rate > 0.0 {
-            return Some(Bottleneck::Connections);
-        }
-        if self.get_reloaded_share() > MAX_RELOADED_SHARE {
-            return Some(Bottleneck::Cache);
-        }
-        if self.get_utilization() >= SATURATED_UTILIZATION {
-            return Some(Bottleneck::Cpu);
-        }
-        self.effect.as_ref()?;
-        let is_refusing = self.refused_share > MAX_UNSERVED_SHARE;
-        Some(match self.activity {
+        let (utilization, is_refusing) =
+            (self.get_utilization(), self.refused_share > MAX_UNSERVED_SHARE);
+        let is_cache_short = self.get_reloaded_share() > MAX_RELOADED_SHARE;
+        // Planning and committing need threads too, so their time names a service only if some are free.
+        let has_free_threads = utilization < TARGET_UTILIZATION;
+        let stalled_activity = self.activity.filter(|_| self.is_late && has_free_threads);
+        Some(match stalled_activity {
+            _ if self.is_isolated => Bottleneck::Ledger,
+            _ if self.resources.refused_connection_rate > 0.0 => Bottleneck::Connections,
             Some(Activity::Catalog | Activity::Planning) => Bottleneck::Metadata,
-            Some(Activity::Input) => Bottleneck::Store,
             Some(Activity::Commit) => Bottleneck::Ledger,
             Some(Activity::Admission) if !is_refusing => Bottleneck::Ledger,
-            _ if is_refusing && self.get_utilization() >= TARGET_UTILIZATION / 2.0 => {
-                Bottleneck::Cpu
-            }
-            Some(Activity::Queueing) if self.get_utilization() >= TARGET_UTILIZATION => {
-                Bottleneck::Cpu
-            }
-            _ => Bottleneck::Queries,
+            _ if is_cache_short => Bottleneck::Cache,
+            Some(Activity::Input | Activity::Streaming) => Bottleneck::Store,
+            _ if utilization >= SATURATED_UTILIZATION => Bottleneck::Cpu,
+            _ if self.is_late && !has_free_threads => Bottleneck::Cpu,
+            // Bursts are refused at a low mean utilization too.
+            _ if is_refusing => Bottleneck::Cpu,
+            _ if self.is_late => Bottleneck::Queries,
+            _ if !self.effects.is_empty() => Bottleneck::Clients,
+            _ => return None,
         })
     }
 
@@ -230,4 +250,62 @@ fn list_lost_zones(overview: &Overview) -> Vec<String> {
 
 fn format_share(share: f32) -> String {
     format!("{:.0}%", 100.0 * share.min(1.0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Four nodes of two threads, whose scans use 100 bytes a second.
+    fn create_symptoms(used_core_count: f32, late_activity: Option<Activity>) -> Symptoms {
+        let resources = ResourceUse {
+            node_count: 4.0,
+            thread_count: 8.0,
+            used_core_count,
+            memory_read_rate: 100.0,
+            ..ResourceUse::default()
+        };
+        Symptoms {
+            resources,
+            refused_share: 0.0,
+            is_late: late_activity.is_some(),
+            is_isolated: false,
+            effects: Vec::new(),
+            activity: late_activity.or(Some(Activity::Commit)),
+        }
+    }
+
+    #[test]
+    fn slow_step_names_a_service_only_while_threads_are_free() {
+        for (used_core_count, late_activity, expected) in [
+            (1.0, None, None),
+            (7.0, None, Some(Bottleneck::Cpu)),
+            (1.0, Some(Activity::Planning), Some(Bottleneck::Metadata)),
+            (6.0, Some(Activity::Planning), Some(Bottleneck::Cpu)),
+            (1.0, Some(Activity::Commit), Some(Bottleneck::Ledger)),
+            (1.0, Some(Activity::Input), Some(Bottleneck::Store)),
+            (1.0, Some(Activity::Computing), Some(Bottleneck::Queries)),
+        ] {
+            let bottleneck = create_symptoms(used_core_count, late_activity).find_bottleneck();
+            assert_eq!(bottleneck, expected, "{used_core_count} cores, {late_activity:?}");
+        }
+    }
+
+    #[test]
+    fn small_cache_explains_an_overload_but_not_a_stalled_catalog() {
+        for (used_core_count, expected) in [(8.0, Bottleneck::Cache), (1.0, Bottleneck::Metadata)] {
+            let mut symptoms = create_symptoms(used_core_count, Some(Activity::Catalog));
+            symptoms.resources.reload_rate = 50.0;
+            assert_eq!(symptoms.find_bottleneck(), Some(expected));
+        }
+    }
+
+    #[test]
+    fn refused_demand_raises_the_required_node_count() {
+        let mut symptoms = create_symptoms(7.0, None);
+        symptoms.resources.demand_thread_count = 15.0;
+        assert_eq!(symptoms.estimate_node_count(), 6);
+        symptoms.refused_share = 0.5;
+        assert_eq!(symptoms.estimate_node_count(), 13);
+    }
 }

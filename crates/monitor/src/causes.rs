@@ -32,6 +32,7 @@ pub(crate) enum Activity {
     Takeover,
     Queueing,
     Input,
+    Streaming,
     Computing,
     Following,
     Commit,
@@ -39,13 +40,14 @@ pub(crate) enum Activity {
 }
 
 impl Activity {
-    const ALL: [Self; 10] = [
+    const ALL: [Self; 11] = [
         Self::Admission,
         Self::Catalog,
         Self::Planning,
         Self::Takeover,
         Self::Queueing,
         Self::Input,
+        Self::Streaming,
         Self::Computing,
         Self::Following,
         Self::Commit,
@@ -61,6 +63,7 @@ impl Activity {
             Self::Takeover => "drivers that were replaced",
             Self::Queueing => "waiting for a free thread",
             Self::Input => "reading input from the store or from peers",
+            Self::Streaming => "waiting for a thread or for further reads from the store",
             Self::Computing => "computing",
             Self::Following => "waiting for an identical query",
             Self::Commit => "saving the result in the ledger",
@@ -98,6 +101,9 @@ impl TimeBreakdown {
                 StepKind::Catalog => Activity::Catalog,
                 StepKind::Planning => Activity::Planning,
                 StepKind::EarlierDrivers => Activity::Takeover,
+                StepKind::Run if step.attempt.is_some_and(|it| it.reads.store_bytes > 0) => {
+                    Activity::Streaming
+                }
                 StepKind::Wait | StepKind::Run => Activity::Queueing,
                 StepKind::Commit if !query.is_follower => Activity::Commit,
                 StepKind::Commit | StepKind::Unfinished => Activity::find_current(query),
@@ -108,6 +114,10 @@ impl TimeBreakdown {
                 breakdown.add_time(Activity::Computing, compute_micros);
                 breakdown.add_time(Activity::Input, input_micros);
                 micros -= compute_micros + input_micros;
+            }
+            if step.kind == StepKind::Planning {
+                breakdown.add_time(Activity::Computing, query.evaluation_micros.min(micros));
+                micros = micros.saturating_sub(query.evaluation_micros);
             }
             breakdown.add_time(activity, micros);
         }
@@ -168,7 +178,7 @@ pub(crate) fn describe_causes(
         };
         sentences.push(format!(
             "{subject}: it reads {file_count} of the {table_file_count} files of {table_name}. \
-             Compare a column by which the table is partitioned or sorted with constants."
+             To prune, compare a partition or sort column directly with constants."
         ));
     }
     // Chunks are compressed and cached values are not, so the store's share of the rows is larger.

@@ -9,9 +9,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
-use shoal_core::{
-    AttemptProfile, ErrorKind, NodeId, QueryId, QueryProfile, ReadCounts, WorkloadClass,
-};
+use shoal_core::{AttemptProfile, ErrorKind, NodeId, QueryId, QueryProfile, WorkloadClass};
 use shoal_ledger::{Manifest, QueryHeader, StoreTime, create_query_id, parse_log_days};
 use tokio::sync::{Notify, watch};
 
@@ -109,8 +107,6 @@ struct State {
 struct ResourceState {
     series: ResourceSeries,
     last_sample: Option<ResourceSample>,
-    /// What this node's attempts have read since `last_sample`.
-    reads: ReadCounts,
 }
 
 #[derive(Default)]
@@ -174,17 +170,11 @@ impl History {
         self.traces.remove(&query_id);
     }
 
-    /// Adds what an attempt has read that this node ran.
-    pub fn record_reads(&self, reads: ReadCounts) {
-        let mut resources = self.resources.lock();
-        resources.reads = [resources.reads, reads].into_iter().sum();
-    }
-
     /// Adds the time since the previous sample.
     pub fn record_sample(&self, sample: ResourceSample) {
-        let ResourceState { series, last_sample, reads } = &mut *self.resources.lock();
+        let ResourceState { series, last_sample } = &mut *self.resources.lock();
         if let Some(previous) = last_sample.replace(sample) {
-            series.add_sample(get_unix_micros(), &previous, &sample, std::mem::take(reads));
+            series.add_sample(get_unix_micros(), &previous, &sample);
         }
     }
 
@@ -374,6 +364,8 @@ impl History {
         if let Some(trace) = self.traces.peek(&header.query_id) {
             record.abandoned_after_micros = trace.get_abandonment_micros();
             record.unpruned_scan = trace.get_unpruned_scan();
+            record.evaluation_micros = trace.get_evaluation_micros();
+            record.compute_micros += record.evaluation_micros;
         }
         record
     }

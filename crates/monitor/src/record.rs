@@ -64,6 +64,8 @@ pub struct QueryRecord {
     pub(crate) commit_micros: Option<u64>,
     /// Once the query has succeeded, it counts only the attempts that won, as `input_bytes` does.
     pub(crate) compute_micros: u64,
+    /// The part of `compute_micros` in which a node evaluated the query incrementally, during planning.
+    pub(crate) evaluation_micros: u64,
     /// The estimated input of the stages that read tables.
     pub(crate) input_bytes: u64,
     /// The sum of the query's peaks on its nodes, as of each node's last attempt that won.
@@ -170,6 +172,7 @@ impl QueryRecord {
             planning,
             commit_micros: None,
             compute_micros: winners().map(|attempt| attempt.compute_micros).sum(),
+            evaluation_micros: 0,
             input_bytes: scans.map(|attempt| attempt.input_bytes).sum(),
             peak_memory_bytes: peaks.max().into_values().sum(),
             read_bytes: reads.memory_bytes + reads.disk_bytes + reads.store_bytes,
@@ -245,6 +248,7 @@ impl QueryRecord {
             planning: None,
             commit_micros: None,
             compute_micros: 0,
+            evaluation_micros: 0,
             input_bytes: 0,
             peak_memory_bytes: 0,
             read_bytes: 0,

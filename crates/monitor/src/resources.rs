@@ -32,6 +32,8 @@ pub struct ResourceSample {
     pub cache_capacity_bytes: u64,
     /// The CPU time of the process. It is a total since the node's start, like the fields below.
     pub cpu_time: Duration,
+    /// The bytes that scans have used.
+    pub reads: ReadCounts,
     /// The columns that dashboards decoded again, because no cache kept them.
     pub reloaded_bytes: u64,
     /// The client connections beyond the limit.
@@ -112,14 +114,12 @@ pub(crate) struct ImpairedPeriod {
 }
 
 impl ResourceSeries {
-    /// Adds the time from `previous` to `sample`, which ends at the Unix time `now_micros` and in which
-    /// the node's attempts have read `reads`.
+    /// Adds the time from `previous` to `sample`, which ends at the Unix time `now_micros`.
     pub(crate) fn add_sample(
         &mut self,
         now_micros: u64,
         previous: &ResourceSample,
         sample: &ResourceSample,
-        reads: ReadCounts,
     ) {
         let gap = sample.taken_at - previous.taken_at;
         let seconds = gap.as_secs_f32();
@@ -130,9 +130,9 @@ impl ResourceSeries {
             demand_thread_count: seconds * sample.demand_thread_count as f32,
             cached_bytes: seconds * sample.cached_bytes as f32,
             cache_capacity_bytes: seconds * sample.cache_capacity_bytes as f32,
-            memory_read_rate: reads.memory_bytes as f32,
-            disk_read_rate: reads.disk_bytes as f32,
-            store_read_rate: reads.store_bytes as f32,
+            memory_read_rate: (sample.reads.memory_bytes - previous.reads.memory_bytes) as f32,
+            disk_read_rate: (sample.reads.disk_bytes - previous.reads.disk_bytes) as f32,
+            store_read_rate: (sample.reads.store_bytes - previous.reads.store_bytes) as f32,
             reload_rate: (sample.reloaded_bytes - previous.reloaded_bytes) as f32,
             refused_connection_rate: (sample.refused_connection_count
                 - previous.refused_connection_count) as f32,

@@ -901,6 +901,7 @@ async fn lost_zone_keeps_its_samples_and_a_pause_is_recorded() {
             cached_bytes: 0,
             cache_capacity_bytes: 0,
             cpu_time: Duration::from_secs(2 * seconds),
+            reads: Default::default(),
             reloaded_bytes: 0,
             refused_connection_count: 0,
         });
@@ -911,7 +912,7 @@ async fn lost_zone_keeps_its_samples_and_a_pause_is_recorded() {
 
     let overview = cluster.monitors[0].get_overview(&Grants::default()).await;
 
-    assert!(overview.capacity.summary.starts_with("Zone z1 is lost"));
+    assert!(overview.capacity.summary.starts_with("Zone \"z1\" is lost"));
     let periods = overview.impaired_periods.iter().map(|it| (it.node_id, it.impairment));
     assert_eq!(Vec::from_iter(periods), [(NodeId(1), crate::resources::Impairment::Paused)]);
 }

@@ -3,7 +3,7 @@
 //! A disconnect does not end a query, so a statement can end twice: for its client, and later in the
 //! ledger. Whichever comes first is counted.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -23,6 +23,7 @@ struct TraceState {
     is_counted: AtomicBool,
     abandoned_after_micros: OnceLock<u64>,
     recipient: Mutex<Option<Recipient>>,
+    evaluation_micros: AtomicU64,
     unpruned_scan: OnceLock<Arc<UnprunedScan>>,
 }
 
@@ -47,6 +48,7 @@ impl StatementTrace {
             is_counted: AtomicBool::new(false),
             abandoned_after_micros: OnceLock::new(),
             recipient: Mutex::new(None),
+            evaluation_micros: AtomicU64::new(0),
             unpruned_scan: OnceLock::new(),
         }))
     }
@@ -64,6 +66,15 @@ impl StatementTrace {
     /// Keeps the first `scan` that it is given.
     pub fn record_unpruned_scan(&self, scan: UnprunedScan) {
         _ = self.0.unpruned_scan.set(Arc::new(scan));
+    }
+
+    /// Adds the compute time of an incremental evaluation, which is no task's.
+    pub fn record_evaluation(&self, compute_time: Duration) {
+        self.0.evaluation_micros.fetch_add(compute_time.as_micros() as u64, Ordering::Relaxed);
+    }
+
+    pub(crate) fn get_evaluation_micros(&self) -> u64 {
+        self.0.evaluation_micros.load(Ordering::Relaxed)
     }
 
     /// Returns whether the statement continues without its client's request.

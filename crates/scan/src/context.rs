@@ -186,6 +186,13 @@ impl ScanContext {
         self.cache.reloaded_bytes.load(Relaxed)
     }
 
+    /// Returns the bytes that all scans have used, by tier. It has no counts of row groups.
+    pub fn get_read_totals(&self) -> shoal_core::ReadCounts {
+        let [memory_bytes, disk_bytes, store_bytes] =
+            self.counters.tier_bytes.each_ref().map(|total| total.load(Relaxed));
+        shoal_core::ReadCounts { memory_bytes, disk_bytes, store_bytes, ..Default::default() }
+    }
+
     /// Takes `size_bytes` of the cache's capacity for data that the caller holds, in place of the
     /// amount of the last call.
     pub fn set_reserved_cache_bytes(&self, size_bytes: u64) {
@@ -265,7 +272,9 @@ impl fmt::Debug for ScanContext {
 pub(crate) struct Counters {
     pub(crate) rows: Counter,
     /// Bytes of the cached vectors and the compressed chunks that scans used.
-    pub(crate) bytes: Counter,
+    bytes: Counter,
+    /// The parts of `bytes` from memory, the disk and the store.
+    tier_bytes: [AtomicU64; 3],
     /// Bytes received from storage, including footers and the gaps in coalesced reads.
     pub(crate) fetched_bytes: Counter,
     pub(crate) requests: Counter,
@@ -305,6 +314,7 @@ impl Counters {
         Self {
             rows: counter!("shoal_scan_rows_total"),
             bytes: counter!("shoal_scan_bytes_total"),
+            tier_bytes: Default::default(),
             fetched_bytes: counter!("shoal_scan_fetched_bytes_total"),
             requests: counter!("shoal_scan_requests_total"),
             pruned_row_groups: counter!("shoal_scan_pruned_row_groups_total"),
@@ -329,6 +339,14 @@ impl Counters {
             disk_misses: counter!("shoal_scan_cache_misses_total", "entry" => "disk"),
             fused_reductions: counter!("shoal_scan_reductions_total", "path" => "fused"),
             general_reductions: counter!("shoal_scan_reductions_total", "path" => "general"),
+        }
+    }
+
+    pub(crate) fn record_read(&self, read: shoal_core::ReadCounts) {
+        let sizes = [read.memory_bytes, read.disk_bytes, read.store_bytes];
+        self.bytes.increment(sizes.iter().sum());
+        for (total, size_bytes) in self.tier_bytes.iter().zip(sizes).filter(|(_, it)| *it > 0) {
+            total.fetch_add(size_bytes, Relaxed);
         }
     }
 

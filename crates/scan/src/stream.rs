@@ -155,10 +155,7 @@ impl Scanner {
     }
 
     fn record_read(&self, read: ReadCounts) {
-        self.context
-            .counters
-            .bytes
-            .increment(read.memory_bytes + read.disk_bytes + read.store_bytes);
+        self.context.counters.record_read(read);
         self.loader.update_read_counts(|counts| *counts = [*counts, read].into_iter().sum());
     }
 

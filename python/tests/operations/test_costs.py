@@ -158,4 +158,17 @@ def test_resources_are_summed_by_zone(node):
     wait_until(lambda: run_query(node, sql, "root") == [("a", 2), ("b", 2)])
     assert run_query(node, "SELECT zone FROM system.nodes ORDER BY 1", "root") == [("a",), ("b",)]
     [(summary,)] = run_query(node, "SELECT summary FROM system.capacity", "root")
-    assert "the load needs about" in summary
+    assert "needs about" in summary
+
+
+def test_incremental_evaluation_is_charged_to_its_query(binary_directory, tmp_path):
+    def read_evaluated_query() -> dict | None:
+        query_id = submit_query(node, "SELECT sum(n % 7) FROM sales.orders", "dashboard")
+        call_api(node, f"/v1/queries/{query_id}/result", "dashboard").raise_for_status()
+        query = call_api(node, f"/v1/queries/{query_id}/progress", "dashboard").json()
+        return query if 0 < query["evaluation_micros"] <= query["compute_micros"] else None
+
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        nodes.write_table("sales.orders", {"n": range(1000)}, file_count=10)
+        node = nodes.start_node("--test-switch=force-incremental", "--test-switch=no-query-sharing")
+        wait_until(read_evaluated_query)

@@ -67,7 +67,7 @@ def test_overload_asks_for_more_nodes(nodes, page):
     node = nodes.start_node("--threads=1")
     with send_dashboards(node, PANEL_SQL, client_count=24):
         page.goto(f"http://{node['http']}")
-        pattern = r"CPU limits the cluster.*needs about [2-9]\d* nodes and has 1"
+        pattern = r"CPU limits the cluster.*needs about [2-9]\d* nodes, with 1 active"
         expect(page.locator("#capacity")).to_contain_text(re.compile(pattern))
         expect(page.locator("#cpu")).to_contain_text("of 1 thread in use")
 
@@ -87,7 +87,7 @@ def test_lost_zone_is_named_and_the_node_table_is_not_clipped(nodes, page):
     os.kill(lost["pid"], signal.SIGKILL)
 
     page.goto(f"http://{node['http']}")
-    expect(page.locator("#capacity")).to_contain_text("Zone west is lost")
+    expect(page.locator("#capacity")).to_contain_text('Zone "west" is lost')
     expect(page.locator("#nodes")).to_contain_text("last seen")
     assert page.locator("#nodes").evaluate("it => it.scrollWidth <= it.clientWidth")
 
@@ -135,7 +135,7 @@ def test_refused_connections_are_reported(nodes, page):
 
     page.goto(f"http://{node['http']}")
 
-    expect(page.locator("#capacity")).to_contain_text("max_connections limits the cluster")
+    expect(page.locator("#capacity")).to_contain_text("max_connections is reached")
 
 
 def test_link_opens_when_the_page_refreshes_during_the_click(nodes, page):

@@ -42,14 +42,14 @@ use crate::attempt::task_time::measure_cpu_time;
 use crate::attempt::wait_for_stop;
 use crate::{Executor, find_cause, wrap_error};
 
-/// Returns the result of `graph`, and keeps its state for the next run of `query`.
+/// Returns the result of `graph` and its compute time, and keeps its state for the next run of `query`.
 pub(crate) async fn evaluate_graph(
     executor: &Arc<Executor>,
     states: &StateStore,
     query: &Arc<RecurringQuery>,
     graph: QueryGraph,
     user: UserKey,
-) -> Result<RecordBatch> {
+) -> Result<(RecordBatch, Duration)> {
     let Some(mut run) = query.start_run().await else {
         return Err(create_fallback_error("another run is in the background"));
     };
@@ -85,7 +85,7 @@ pub(crate) async fn evaluate_graph(
         true => states.insert_state(query, state),
         false => states.remove_state(query.state_key),
     }
-    Ok(rows)
+    Ok((rows, cpu_time))
 }
 
 /// Returns the error that sends a query back to its driver because of `cause`.

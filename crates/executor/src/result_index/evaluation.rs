@@ -31,8 +31,8 @@ const MAX_DESCRIPTOR_BYTES: usize = 1 << 20;
 pub enum EncodedGraph {
     /// The cluster has to compute it.
     Tasks(QueryGraph),
-    /// It only returns the rows that the query's evaluator has computed.
-    Answer(QueryGraph),
+    /// It only returns the rows that the query's evaluator has computed in this time.
+    Answer(QueryGraph, Duration),
 }
 
 fn get_answer_timeout() -> Duration {
@@ -79,12 +79,13 @@ impl ResultIndex {
             stages.and_then(|stages| stages.encode_graph(result_schema))
         };
         if let Ok(graph) = graph
-            && let Some(rows) = self.request_result(recurrence, (form, graph), user).await
+            && let Some((rows, compute_time)) =
+                self.request_result(recurrence, (form, graph), user).await
             && let Ok(graph) = encode_constant_graph(rows, result_schema)
         {
             counter!("shoal_incremental_queries_total", "outcome" => "answered").increment(1);
             self.evaluated_keys.insert(key, form);
-            return Ok(EncodedGraph::Answer(graph));
+            return Ok(EncodedGraph::Answer(graph, compute_time));
         }
         counter!("shoal_incremental_queries_total", "outcome" => "declined").increment(1);
         self.evaluated_keys.remove(&key);
@@ -101,13 +102,13 @@ impl ResultIndex {
         decode_message(response.await?).ok()?.1
     }
 
-    /// Returns the result of `graph`, unless it has to be run after all.
+    /// Returns the result of `graph` and its compute time, unless it has to be run after all.
     async fn request_result(
         &self,
         recurrence: Recurrence,
         (form, graph): (GraphForm, QueryGraph),
         user: UserKey,
-    ) -> Option<RecordBatch> {
+    ) -> Option<(RecordBatch, Duration)> {
         let tasks = graph.list_expected_stages().flat_map(|stage| match &stage.tasks {
             Tasks::Scan(tasks) => &tasks[..],
             Tasks::Buckets(_) => &[],
@@ -121,7 +122,9 @@ impl ResultIndex {
             Request { index_key, operation: Operation::Evaluate { recurrence, form, graph, user } };
         let response =
             self.query_node(node_id, request, get_answer_timeout() + TRANSFER_TIMEOUT).await;
-        decode_page::<()>(response.filter(|it| !it.is_empty())?).ok()?.0.pop()
+        let (mut batches, compute_time) =
+            decode_page(response.filter(|it| !it.is_empty())?).ok()?;
+        Some((batches.pop()?, compute_time))
     }
 
     /// The response is empty unless it has the result. No driver waits for a run in the background.
@@ -141,16 +144,16 @@ impl ResultIndex {
             let outcome = evaluate_graph(&executor, &states, &query, graph, user).await;
             let rows =
                 outcome.inspect_err(|cause| tracing::debug!(%cause, "a query is not incremental"));
-            let rows = rows.ok()?;
+            let (rows, compute_time) = rows.ok()?;
             if measure_batch(&rows) > MAX_EMBEDDED_BYTES {
                 query.record_failure();
                 return None;
             }
-            Some(rows)
+            Some((rows, compute_time))
         });
         tokio::select! {
             outcome = timeout(get_answer_timeout(), run) => match outcome {
-                Ok(Ok(Some(rows))) => encode_page(Some(rows), &()),
+                Ok(Ok(Some((rows, compute_time)))) => encode_page(Some(rows), &compute_time),
                 _ => Ok(Bytes::new()),
             },
             () = awaited_query.wait_for_background_run() => Ok(Bytes::new()),

@@ -422,11 +422,8 @@ impl ControlLoop {
     }
 
     fn handle_event(&mut self, event: Event) {
-        if let Event::AttemptFinished(attempt_id, outcome) = &event {
+        if let Event::AttemptFinished(attempt_id, _) = &event {
             self.attempts.remove(attempt_id);
-            if let Ok(attempt) = outcome {
-                self.history.record_reads(attempt.summary.reads);
-            }
         }
         self.scheduler.handle_event(Instant::now(), event);
         if let Some(slowdown) = self.executor.sample_slowdown() {

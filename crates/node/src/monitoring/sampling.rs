@@ -36,6 +36,7 @@ impl ResourceSampler {
                     cached_bytes: self.scan.get_cached_bytes(),
                     cache_capacity_bytes: self.scan.get_cache_capacity(),
                     cpu_time: ProcessUsage::measure().cpu_time,
+                    reads: self.scan.get_read_totals(),
                     reloaded_bytes: self.scan.get_reloaded_bytes(),
                     refused_connection_count: self.refused_connection_count.load(Ordering::Relaxed),
                 });

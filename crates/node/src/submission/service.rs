@@ -478,7 +478,8 @@ impl NodeService {
                     );
                     match graph.await? {
                         EncodedGraph::Tasks(graph) => graph,
-                        EncodedGraph::Answer(graph) => {
+                        EncodedGraph::Answer(graph, compute_time) => {
+                            request.trace.record_evaluation(compute_time);
                             role.publish_constant_graph(&graph);
                             graph
                         }

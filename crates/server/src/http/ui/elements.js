@@ -135,8 +135,8 @@ export function formatShare(fraction) {
   return (fraction || 0).toLocaleString("en-US", { style: "percent", maximumSignificantDigits: 2 });
 }
 
-export function describeImpairment({ node_id, impairment, start_micros, end_micros }) {
-  const [start, end] = [start_micros, end_micros].map((micros) => formatTime(micros));
+export function describeImpairment({ node_id, impairment, start_micros, end_micros }, nowMicros = Infinity) {
+  const [start, end] = [start_micros, Math.min(end_micros, nowMicros)].map((micros) => formatTime(micros));
   return `${abbreviateId(node_id)} was ${impairment} between ${start} and ${end}`;
 }
 

@@ -67,7 +67,9 @@ function drawOverview(overview) {
   const loss = `. The latest queries of ${formatQuantity(lossCount, "departed node")} are missing`;
   setContent("last-hour", `Last hour: ${formatOutcomes(lastHour)}${lossCount > 0 ? loss : ""}`);
   setContent("nodes", createNodeTable(overview, previous));
-  const impairments = overview.impaired_periods.slice(0, LISTED_IMPAIRMENT_COUNT).map(describeImpairment);
+  const impairments = overview.impaired_periods
+    .slice(0, LISTED_IMPAIRMENT_COUNT)
+    .map((period) => describeImpairment(period, overview.now_micros));
   setContent("impairments", impairments.length > 0 ? `Last hour: ${impairments.join("; ")}.` : "");
   setContent("cpu", createCpuChart(overview, width));
   setContent("reads", createReadChart(overview, width));
@@ -87,7 +89,8 @@ export function expandQueryId({ running, recent, errors, slowest }, prefix) {
   const ids = [running, recent, errors, slowest].flat().map((query) => query.query_id);
   const matches = [...new Set(ids)].filter((id) => id.startsWith(prefix));
   if (matches.length === 1) return matches[0];
-  throw new Error(`${matches.length} listed queries match ${prefix}. Use the full ID, from system.queries.`);
+  if (matches.length > 1) throw new Error(`Several IDs begin with ${prefix}: ${matches.join(", ")}`);
+  throw new Error(`No listed query's ID begins with ${prefix}. Use the full ID, from system.queries.`);
 }
 
 function drawCapacity({ bottleneck, lost_zones, summary }) {

@@ -56,7 +56,7 @@ function drawReport(report, earlierQuery) {
   if (!profile_error) figures.push(...createTaskFigures(query, stages));
   setContent("query-figures", ...figures);
   setContent("query-title", `Query ${query.query_id} `, createBadge(query.state));
-  const panelLink = createElement("a", { href: `#panels/${query.fingerprint}` }, "Queries of this form");
+  const panelLink = createElement("a", { href: `#panels/${query.fingerprint}` }, "Its panel");
   setContent("query-origin", `${origin.filter(Boolean).join(" · ")} · `, panelLink);
   const impairments = report.impaired_periods.map((period) => `Its driver ${describeImpairment(period)}.`);
   const causes = [describeAbandonment(query), ...report.causes, ...impairments];

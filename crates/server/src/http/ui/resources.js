@@ -22,7 +22,7 @@ export function createReadChart(overview, width) {
     label: "Read chart",
     bars: { "memory-tier": "memory_read_rate", "disk-tier": "disk_read_rate", "store-tier": "store_read_rate" },
     lines: { reloaded: "reload_rate" },
-    formatValue: formatRate,
+    formatValue: (bytesPerSecond) => formatBytes(Math.round(bytesPerSecond)),
     describeInterval: (it) =>
       `cache ${formatBytes(it.cached_bytes)} of ${formatBytes(it.cache_capacity_bytes)}, ` +
       `${formatRate(it.store_read_rate)} from the store, ${formatRate(it.reload_rate)} loaded again`,
