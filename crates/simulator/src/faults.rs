@@ -61,8 +61,10 @@ impl World {
             self.outages.refusing.insert(node_id);
             for peer in self.nodes.values().filter(|node| node.is_serving) {
                 let step = Step::Event(Event::PeerUnreachable(node_id));
-                self.timeline
-                    .schedule_after(Duration::from_millis(3), Occurrence::Node(peer.peer.id, step));
+                self.timeline.schedule_after(
+                    Duration::from_millis(3),
+                    Occurrence::Node(peer.peer.id, step.into()),
+                );
             }
         }
         let downtime = draw_log_millis(&mut self.random, 10.0, 5000.0);

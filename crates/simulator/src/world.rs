@@ -29,7 +29,7 @@ const GOSSIP_TIMEOUT: Duration = Duration::from_secs(4);
 const SETTLING_PERIOD: Duration = Duration::from_secs(60);
 
 pub(crate) enum Occurrence {
-    Node(NodeId, Step),
+    Node(NodeId, Box<Step>),
     /// A request reaches the store. The sender is absent if its reply is lost.
     Store(NodeId, Operation, Option<ReplySender>),
     Client(usize, ClientStep),
@@ -115,7 +115,7 @@ impl World {
         self.trace(format_args!("{:?}", self.scenario));
         while let Some(occurrence) = self.timeline.advance() {
             match occurrence {
-                Occurrence::Node(node_id, step) => self.run_step(node_id, step)?,
+                Occurrence::Node(node_id, step) => self.run_step(node_id, *step)?,
                 Occurrence::Store(node_id, operation, sender) => {
                     self.serve_request(node_id, &operation, sender)?
                 }
@@ -172,7 +172,7 @@ impl World {
     }
 
     pub(crate) fn schedule_step(&mut self, node_id: NodeId, delay: Duration, step: Step) {
-        self.timeline.schedule_after(delay, Occurrence::Node(node_id, step));
+        self.timeline.schedule_after(delay, Occurrence::Node(node_id, step.into()));
     }
 
     fn start_process(&mut self, machine: usize) -> Result<(), String> {
@@ -226,7 +226,7 @@ impl World {
         let now = self.get_now();
         let Some(node) = self.nodes.get_mut(&node_id) else { return Ok(()) };
         if node.paused_until > now {
-            self.timeline.schedule_at(node.paused_until, Occurrence::Node(node_id, step));
+            self.timeline.schedule_at(node.paused_until, Occurrence::Node(node_id, step.into()));
             return Ok(());
         }
         match step {
@@ -283,7 +283,7 @@ impl World {
         let Some(node) = self.nodes.get_mut(&node_id) else { return Ok(()) };
         node.scheduler.handle_event(node.read_clock(now), event);
         if let Some(due) = node.advance_timer(now) {
-            self.timeline.schedule_at(due, Occurrence::Node(node_id, Step::Timer(due)));
+            self.timeline.schedule_at(due, Occurrence::Node(node_id, Step::Timer(due).into()));
         }
         while let Some(node) = self.nodes.get_mut(&node_id)
             && let Some(action) = node.scheduler.poll_action()
@@ -374,7 +374,7 @@ impl World {
             };
             let message = postcard::from_bytes(&encoded).expect("a message survives its encoding");
             let step = Step::Event(Event::MessageReceived { from, message });
-            self.timeline.schedule_at(arrival, Occurrence::Node(to, step));
+            self.timeline.schedule_at(arrival, Occurrence::Node(to, step.into()));
         }
     }
 

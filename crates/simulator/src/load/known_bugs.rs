@@ -43,7 +43,7 @@ fn frequent_panel_of_under_a_second_has_only_itself_refused() {
 #[should_panic(expected = "the ratio is missed")]
 fn slow_node_with_stragglers_and_kills_raises_p99_by_half_at_most() {
     let [healthy, slow] = ["", "--slow-nodes 1 --stragglers 0.01 --kill-every 60"].map(|faults| {
-        let p99s = (1..=2).map(|seed| {
+        let p99s = (1..=5).map(|seed| {
             let options = "--workload large-files --load 0.5 --warm-up 40 --duration 40";
             run_arguments(&format!("{options} --seed {seed} {faults}")).compute_dashboard_p99()
         });

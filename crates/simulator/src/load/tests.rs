@@ -71,10 +71,13 @@ fn panel_that_misses_the_objective_is_refused_until_it_is_rare() {
 
 #[test]
 fn heavy_panel_that_meets_the_objective_is_not_refused() {
-    let report =
-        run_arguments("--workload large-files --nodes 6 --heavy-panel-seconds 20 --seed 2");
-    assert_eq!(report.refused_dashboard_count, 0, "{report}");
-    assert!(report.compute_dashboard_p99() < OBJECTIVE, "{report}");
+    for seed in 1..=6 {
+        // A panel is heavy from 11 CPU-seconds. One of 20 takes 2.8 to 3.0 s in the burst of seed 2.
+        let options = "--workload large-files --nodes 6 --heavy-panel-seconds 16";
+        let report = run_arguments(&format!("{options} --seed {seed}"));
+        assert_eq!(report.refused_dashboard_count, 0, "{report}");
+        assert!(report.compute_dashboard_p99() < OBJECTIVE, "{report}");
+    }
 }
 
 #[test]
