@@ -11,7 +11,7 @@ use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use shoal_core::TestSwitch;
 use shoal_planner::Recurrence;
-use tokio::sync::{Mutex as AsyncMutex, MutexGuard, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{Mutex as AsyncMutex, MutexGuard, Semaphore, SemaphorePermit, watch};
 
 const KEY_COUNT: usize = 32 << 10;
 /// Queries with one key differ in their time ranges.
@@ -44,11 +44,18 @@ const EXCLUSION_TIME_PER_WASTED_TIME: u32 = 50;
 const MAX_EXCLUSION_TIME: Duration = Duration::from_secs(3600);
 const MAX_EXCLUSION_DOUBLINGS: u32 = 7;
 const THREADS_PER_BACKGROUND_RUN: usize = 4;
+/// Those of a dashboard arrive together. Later runs in the background wait behind them.
+const MAX_UNFINISHED_FIRST_RUNS: usize = 8;
 
 /// The queries whose keys hash to this node.
 pub(crate) struct RecurrenceTable {
     queries: Cache<u128, Arc<Mutex<Vec<Arc<RecurringQuery>>>>>,
-    background_permits: Arc<Semaphore>,
+    permits: Arc<Permits>,
+}
+
+struct Permits {
+    background_runs: Semaphore,
+    first_runs: Semaphore,
 }
 
 /// The runs that have one key, and whose time ranges follow each other closely.
@@ -59,7 +66,7 @@ pub(crate) struct RecurringQuery {
     run_lock: AsyncMutex<()>,
     /// Whether a run is in the [background](super::jobs), or waits for a permit.
     is_in_background: watch::Sender<bool>,
-    background_permits: Arc<Semaphore>,
+    permits: Arc<Permits>,
 }
 
 /// The graph that an evaluator asks for.
@@ -91,14 +98,18 @@ struct QueryHistory {
 pub(super) struct RunGuard<'a> {
     query: &'a RecurringQuery,
     is_successful: bool,
-    permit: Option<OwnedSemaphorePermit>,
+    background_permit: Option<SemaphorePermit<'a>>,
+    first_run_permit: Option<SemaphorePermit<'a>>,
     _lock: MutexGuard<'a, ()>,
 }
 
 impl RecurrenceTable {
     pub(crate) fn new(thread_count: usize) -> Self {
-        let permits = Semaphore::new(thread_count.div_ceil(THREADS_PER_BACKGROUND_RUN));
-        Self { queries: Cache::new(KEY_COUNT), background_permits: permits.into() }
+        let permits = Permits {
+            background_runs: Semaphore::new(thread_count.div_ceil(THREADS_PER_BACKGROUND_RUN)),
+            first_runs: Semaphore::new(MAX_UNFINISHED_FIRST_RUNS),
+        };
+        Self { queries: Cache::new(KEY_COUNT), permits: permits.into() }
     }
 
     /// Counts a run of `recurrence`, and returns the graph that its driver should send, if any.
@@ -114,7 +125,7 @@ impl RecurrenceTable {
             true => history.sighting_count >= MIN_CONTINUED_SIGHTING_COUNT,
             false => {
                 history.sighting_count >= MIN_SIGHTING_COUNT
-                    && self.background_permits.available_permits() > 0
+                    && self.permits.first_runs.available_permits() > 0
             }
         };
         let is_offered = TestSwitch::ForceIncremental.is_enabled()
@@ -130,7 +141,7 @@ impl RecurrenceTable {
         let index = queries.iter().position(|it| it.history.lock().recurrence.is_near(recurrence));
         let query = match index {
             Some(index) => queries.remove(index),
-            None => Arc::new(RecurringQuery::new(recurrence.clone(), &self.background_permits)),
+            None => Arc::new(RecurringQuery::new(recurrence.clone(), &self.permits)),
         };
         queries.truncate(MAX_QUERIES_PER_KEY - 1);
         queries.insert(0, Arc::clone(&query));
@@ -139,7 +150,7 @@ impl RecurrenceTable {
 }
 
 impl RecurringQuery {
-    fn new(recurrence: Recurrence, background_permits: &Arc<Semaphore>) -> Self {
+    fn new(recurrence: Recurrence, permits: &Arc<Permits>) -> Self {
         let history = QueryHistory {
             form: GraphForm::Incremental,
             recurrence,
@@ -157,7 +168,7 @@ impl RecurringQuery {
             history: history.into(),
             run_lock: AsyncMutex::new(()),
             is_in_background: watch::Sender::new(false),
-            background_permits: Arc::clone(background_permits),
+            permits: Arc::clone(permits),
         }
     }
 
@@ -205,11 +216,8 @@ impl RecurringQuery {
     /// Returns `None` instead of waiting for a run in the background. A first run starts there.
     pub(super) async fn start_run(&self) -> Option<RunGuard<'_>> {
         let is_first = !self.history.lock().has_state && !TestSwitch::ForceIncremental.is_enabled();
-        let (lock, permit) = if is_first {
-            let lock = self.run_lock.try_lock().ok()?;
-            let permit = Arc::clone(&self.background_permits).try_acquire_owned().ok()?;
-            self.is_in_background.send_replace(true);
-            (lock, Some(permit))
+        let (_lock, first_run_permit) = if is_first {
+            (self.run_lock.try_lock().ok()?, Some(self.permits.first_runs.try_acquire().ok()?))
         } else {
             tokio::select! {
                 biased;
@@ -218,19 +226,29 @@ impl RecurringQuery {
             }
         };
         self.history.lock().running_since = Some(Instant::now());
-        Some(RunGuard { query: self, is_successful: false, permit, _lock: lock })
+        let mut run = RunGuard {
+            query: self,
+            is_successful: false,
+            background_permit: None,
+            first_run_permit,
+            _lock,
+        };
+        if run.first_run_permit.is_some() {
+            run.enter_background().await;
+        }
+        Some(run)
     }
 }
 
 impl RunGuard<'_> {
     pub(super) fn is_in_background(&self) -> bool {
-        self.permit.is_some()
+        self.background_permit.is_some()
     }
 
     /// Releases the drivers that wait for the query, and waits for a permit.
     pub(super) async fn enter_background(&mut self) {
         self.query.is_in_background.send_replace(true);
-        self.permit = Arc::clone(&self.query.background_permits).acquire_owned().await.ok();
+        self.background_permit = self.query.permits.background_runs.acquire().await.ok();
         self.query.history.lock().running_since = Some(Instant::now());
     }
 
