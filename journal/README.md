@@ -94,4 +94,5 @@ Each file records one design decision: the problem, the options with their numbe
 - [Waiting for admission, and the order of work](admission-waits.md)
 - [Temporary tables](temporary-tables.md)
 - [The Helm chart](helm-chart.md)
+- [Refusals with idle cores, and stuck nodes](stuck-nodes.md)
 - [Zones and pools](zones.md)
