@@ -119,3 +119,23 @@ which nothing had counted. My first guess, the scans' read-ahead, was a real gap
 | Distinct counts of text, beside 19 others | Each spilled block of a list column held the strings of its whole chunk | Compaction cuts lists to their elements, and each block is a preemption point |
 
 The test of a failed query's files had always passed, because its pattern missed a level of directories.
+
+## The run at `e08731e`
+
+One run of [the first command](../docs/isolation.md#testing-it) at `e08731e`, on an otherwise idle virtual machine with
+32 AMD EPYC cores. Each of its four clusters has three nodes of 2 threads and 2 GiB. **It exits with status 1.**
+
+| Careless queries | Dashboard queries | p50, ms | p99, ms | p99 to its value alone; the limit is 1.5 |
+|---|---|---|---|---|
+| None | 1,200 | 143 | 218 | |
+| One at a time | 5,753 | 153 | 253 | 1.16 |
+| 20 at once | 539 | 169 | 429 | **1.97** |
+
+No node was killed, no answer was wrong, no dashboard query was refused, and no other analyst waited for 1 s.
+One careless query was refused as busy.
+
+**Four trials still used CPU one second after their end,** where the limit is 0.2 cores:
+`unbounded_distinct_recursion` 1.74 cores, `or_chain` 1.04, `tautological_join` 0.52, and one group of 20 queries 0.22.
+
+Nodes of 8 threads and 8 GiB have run only on a busy machine, without a kill or a wrong answer.
+It was not repeated with later code.
