@@ -71,3 +71,13 @@ a query ID is used once. No fault was run for this.
 
 One lead is untested. While a node of format 1 runs, a key's query ID can be used again after it has expired. A node with a discarded result that
 pauses between its lookup and its listing, across that expiry and the new query, would delete the new query's files.
+
+## The test of vended credentials
+
+`3b4fd117` gave `test_every_node_fetches_vended_credentials_and_none_is_stored` 24 files instead of 6. The reviewer is a model that wrote neither the test nor that change.
+
+| Question | Verdict |
+|---|---|
+| Is the cause right? | Yes. Since `2254dce1` only a long scan overflows from its primary replicas, so all 6 tasks stay on the driver in 1 of 64 clusters. That happened in 1 of 12 fresh pairs of nodes: in 324 queries the second node ran no task, and so rightly asked for no credentials |
+| Does it remove the failure? | Yes, but for 1 cluster in 2²⁴. Each file was a task, and in all 12 pairs both nodes ran at least 8 tasks of the first query. If these files were ever packed into a few tasks, it would fail again |
+| Is it as strict? | Yes. The assertions and the timeout are the same, and exactly one request of each node must now serve four times the files |

@@ -100,10 +100,22 @@ Delta's log is not searched, so a column with a generated physical name that was
 |---|---|
 | Withhold the message | Whether `WHERE salary > x` fails still tells whether a hidden row passed it |
 | Any failure is NULL | `NOT EXISTS (… code::int …)` and `coalesce((SELECT …), tenant)` would then show rows |
-| Refuse every policy that can fail | Excludes `date_trunc`, `||` and most scalar subqueries |
+| Refuse every policy that can fail | Excludes `date_trunc`, concatenation and most scalar subqueries |
 | NULL where that only hides more, and refuse the rest | Chosen, as one pass over the policy's bound plan. A policy that cannot fail is unchanged |
 
-Pruning looks inside the call that catches errors, which removes the earlier reason to leave other conditions uncaught.
+Pruning looks inside the call that catches errors, which removes the earlier reason to leave other conditions uncaught. An invalid attribute is still an error, which
+the planner raises whatever the rows; the first version hid it, and a test of tokens noticed.
+
+Catching has a cost, whose cause was not profiled; the kernel decodes its body for each batch. These are CPU ms of a grouped sum over 4 million rows, in three rounds of
+40 alternating queries on a busy machine. The builds differ in other changes too.
+
+| Filter | `38c4e9f2` | `27fcca9c` |
+|---|---|---|
+| `tenant = 3` | 7.2, 7.5, 7.0 | 7.5, 7.8, 7.3 |
+| `tenant IN (SELECT …)` | 7.1, 7.0, 7.8 | 7.2, 7.3, 8.2 |
+| `tenant = (SELECT …)` | 8.7, 7.4, 7.2 | 9.4, 7.9, 7.9 |
+| `tenant = 3 AND at::date >= …` | 7.9, 7.1, 5.5 | 8.0, 7.2, 5.7 |
+| `tenant % 10 = 3` | 10.0, 10.5, 10.8 | 13.8, 13.9, 14.2 |
 
 **`limits.scan_size`.**
 
