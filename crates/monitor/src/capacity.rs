@@ -12,9 +12,10 @@ use crate::resources::ResourceUse;
 
 /// The assessment covers the intervals that overlap this time.
 const WINDOW_MICROS: u64 = 30_000_000;
-/// The share of its threads that a cluster of the required size uses. The rest absorbs bursts.
-const TARGET_UTILIZATION: f32 = 0.6;
-/// From this share of the threads in use, any slow step may be waiting for the CPU.
+/// The share of its threads that a cluster of the required size uses, as with the Helm chart's
+/// autoscaler. The rest absorbs bursts.
+const TARGET_UTILIZATION: f32 = 0.5;
+/// From this share of the threads in use, the CPU is the limit even within the objective.
 const SATURATED_UTILIZATION: f32 = 0.8;
 /// A larger share of refused and abandoned queries misses the objective, which is a p99.
 const MAX_UNSERVED_SHARE: f32 = 0.01;
@@ -304,8 +305,8 @@ mod tests {
     fn refused_demand_raises_the_required_node_count() {
         let mut symptoms = create_symptoms(7.0, None);
         symptoms.resources.demand_thread_count = 15.0;
-        assert_eq!(symptoms.estimate_node_count(), 6);
+        assert_eq!(symptoms.estimate_node_count(), 7);
         symptoms.refused_share = 0.5;
-        assert_eq!(symptoms.estimate_node_count(), 13);
+        assert_eq!(symptoms.estimate_node_count(), 15);
     }
 }
