@@ -26,9 +26,11 @@ pub(crate) struct Departure {
     pub(crate) has_lost_history: bool,
 }
 
-/// The address and the zone of each recent member, and the Unix time at which this node last listed it.
+/// A member's address and zone, and the Unix time at which this node last listed it.
+type Sighting = (SocketAddr, Option<String>, u64);
+
 #[derive(Default)]
-pub(crate) struct RecentMembers(Mutex<HashMap<NodeId, (SocketAddr, Option<String>, u64)>>);
+pub(crate) struct RecentMembers(Mutex<HashMap<NodeId, Sighting>>);
 
 impl RecentMembers {
     pub(crate) fn record_members(

@@ -161,6 +161,11 @@ impl ControlHandle {
             .await
     }
 
+    /// Returns whether [`Self::fail_when_isolated`] fails its requests.
+    pub(crate) fn is_isolated(&self) -> bool {
+        *self.is_isolated.borrow()
+    }
+
     /// Runs a client's `request`, but fails it as soon as this node is isolated.
     pub(crate) async fn fail_when_isolated<T>(
         &self,

@@ -40,6 +40,7 @@ struct WatchedWait<'a> {
     user: &'a str,
     query_id: QueryId,
     started_at: Instant,
+    is_interrupted: &'a (dyn Fn() -> bool + Sync),
     has_ended: bool,
 }
 
@@ -73,15 +74,24 @@ impl RejectionRecorder {
         WatchedStatement { recorder: self, request, has_ended: false }
     }
 
-    /// Awaits `outcome`. If the call is dropped first, the query counts as abandoned by `user`.
+    /// Awaits `outcome`. If the call is dropped first, the query counts as abandoned by `user`, unless
+    /// `is_interrupted` shows that this node has ended the wait with an error.
     pub(crate) async fn observe_wait<T>(
         self: &Arc<Self>,
         user: &str,
         query_id: QueryId,
         outcome: impl Future<Output = T>,
+        is_interrupted: &(dyn Fn() -> bool + Sync),
     ) -> T {
         let started_at = Instant::now();
-        let mut wait = WatchedWait { recorder: self, user, query_id, started_at, has_ended: false };
+        let mut wait = WatchedWait {
+            recorder: self,
+            user,
+            query_id,
+            started_at,
+            is_interrupted,
+            has_ended: false,
+        };
         let outcome = outcome.await;
         wait.has_ended = true;
         drop(wait);
@@ -180,6 +190,7 @@ impl Drop for WatchedStatement<'_> {
 impl Drop for WatchedWait<'_> {
     fn drop(&mut self) {
         if !self.has_ended
+            && !(self.is_interrupted)()
             && let Ok(runtime) = Handle::try_current()
         {
             let (recorder, user) = (Arc::clone(self.recorder), self.user.to_owned());

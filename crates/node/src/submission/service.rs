@@ -361,7 +361,9 @@ impl NodeService {
         loop {
             self.owners.check_owner(&self.forwarder, user, query_id).await?;
             let outcome = self.forwarder.wait_for_outcome(query_id);
-            let manifest = self.rejections.observe_wait(user, query_id, outcome).await?;
+            let is_interrupted = || self.control.is_isolated() || self.drain_expiry.is_cancelled();
+            let manifest =
+                self.rejections.observe_wait(user, query_id, outcome, &is_interrupted).await?;
             self.owners.check_grants(user, &manifest.header)?;
             let result = match &manifest.outcome {
                 Outcome::Succeeded(result) => result,
