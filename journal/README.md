@@ -49,6 +49,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Memory limits and skew at earlier commits](earlier-memory-and-skew.md)
 - [The mixed benchmark](mixed-benchmark.md)
 - [Monitoring without a coordinator](monitoring.md)
+- [Abandoned statements, costs and the bottleneck](costs-and-bottlenecks.md)
 - [A `numeric` with a scale for each value](numeric.md)
 - [A fair comparison with Trino and DuckDB](peer-comparison.md)
 - [Which claims about rows a plan may rely on](plan-properties.md)

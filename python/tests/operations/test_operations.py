@@ -179,8 +179,9 @@ def test_query_log_outlasts_the_cluster(start_cluster, warehouse_url, node_argum
             " WHERE log_date >= current_date - 1 AND user_name <> 'root' ORDER BY started_at",
         )
         manual = (REPOSITORY_ROOT / "docs" / "operations.md").read_text()
-        running, hourly = re.findall(r"```sql\n(.*?)```", manual, re.DOTALL)
+        costs, running, hourly = re.findall(r"```sql\n(.*?)```", manual, re.DOTALL)
         assert run_query(cluster, "root", running) == []
+        assert any("system.queries" in row[1] for row in run_query(cluster, "root", costs))
         assert [count for _, count, _ in run_query(cluster, "root", hourly)] == [1]
 
     assert rows[:2] == [(succeeded_id, "succeeded", None), (failed_id, "failed", "22012")]
