@@ -40,7 +40,7 @@ DEFAULT_PANELS = [
 MEAN_RATIO = "Shoal's CPU time to the peer's, geometric mean of the templates"
 WORST_RATIO = "Shoal's CPU time to the peer's, worst template"
 TRINO = "trino-none"
-ROUND_COUNTS = {TRINO: 1, "clickhouse": 2, "duckdb-storage": 3, "shoal": 3}
+ROUND_COUNTS = {TRINO: 2, "clickhouse": 2, "duckdb-storage": 3, "shoal": 6}
 """The rounds in one run of the closed loop."""
 SHOAL_WARM_UP_ROUND_COUNT = 5
 # Nodes release a query's outputs and update the ledger after its last row. That CPU time counts.
