@@ -21,7 +21,8 @@ RESUBMISSION_DELAY_SECONDS = 0.1
 
 
 class Shoal:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, has_fragment_cache: bool) -> None:
+        self._cache_setting = f"shoal.fragment_cache = {has_fragment_cache}"
         self._cluster = cluster
         self._query_numbers = count()
         self.pids = [node["pid"] for node in cluster.nodes]
@@ -30,8 +31,7 @@ class Shoal:
         node_index = next(self._query_numbers) % len(self.pids)
         dsn = self._cluster.get_dsn(node_index, "analyst" if namespace == "tpch" else "dashboard")
         with psycopg.connect(dsn, autocommit=True, sslmode="disable") as connection:
-            # Each run of TPC-H has the same texts, so cached results would answer most of it.
-            connection.execute(f"SET search_path = {namespace}; SET shoal.fragment_cache = off")
+            connection.execute(f"SET search_path = {namespace}; SET {self._cache_setting}")
             for _ in range(MAX_RESUBMISSION_COUNT):
                 try:
                     return connection.execute(sql).fetchall()
@@ -69,4 +69,5 @@ def run_shoal(workspace: Workspace, node_arguments: Sequence[str]) -> Iterator[S
         environment=create_store_environment(workspace.store_url),
         node_arguments=node_arguments,
     ) as cluster:
-        yield Shoal(cluster)
+        # Only mixed runs never repeat a query. Cached results would answer most of the others.
+        yield Shoal(cluster, has_fragment_cache=workspace.is_mixed)
