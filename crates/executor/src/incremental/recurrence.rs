@@ -43,7 +43,8 @@ const MIN_EXCLUSION_TIME: Duration = Duration::from_secs(15);
 const EXCLUSION_TIME_PER_WASTED_TIME: u32 = 50;
 const MAX_EXCLUSION_TIME: Duration = Duration::from_secs(3600);
 const MAX_EXCLUSION_DOUBLINGS: u32 = 7;
-const THREADS_PER_BACKGROUND_RUN: usize = 4;
+/// Such a run waits for its input for about two thirds of its time.
+const THREADS_PER_BACKGROUND_RUN: usize = 2;
 /// Those of a dashboard arrive together. Later runs in the background wait behind them.
 const MAX_UNFINISHED_FIRST_RUNS: usize = 8;
 
