@@ -208,8 +208,11 @@ impl Attempt<'_> {
         #[cfg(feature = "stragglers")]
         let compute = crate::attempt::stragglers::inject_straggler(assignment.attempt_id, compute);
         let compute = record_task_cpu_time(assignment, attempts.clone().run_attempt(compute));
-        let is_scan = !assignment.descriptors.is_empty();
-        let report_wait = |is_waiting| is_scan.then(|| on_wait(is_waiting)).unwrap_or_default();
+        let report_wait = |is_waiting| {
+            if !assignment.descriptors.is_empty() {
+                on_wait(is_waiting);
+            }
+        };
         let job = executor.pool.run_observed_job(Arc::clone(share), compute, report_wait);
         let (outcome, compute_time) = job.await;
         let written = outcome
