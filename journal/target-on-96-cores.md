@@ -51,3 +51,9 @@ its threads' CPU time every 2 s, through a compaction, a replacement and a silen
 
 Do the fixes for compactions and stuck nodes remove the refusals on 96 cores? And if not, do twice the cores and memory, as 24 nodes of 8 threads?
 The second answer chooses the size of the long run, which costs four times as much as this one.
+
+## The questions before the final runs
+
+Does the 30-minute target run hold on 96 cores, and on 192? The short run suggests no and yes, but it had neither slow nodes nor a brownout.
+If 192 cores hold, do 144? Does the run hold with a fifth of the data in memory? And does the brief's run on 400 nodes still hold, after
+the redesign of fan-out and zones? Its harness was rehearsed with 12 nodes on two hosts of one machine.
