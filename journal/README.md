@@ -20,6 +20,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Catalogs and vended credentials](catalogs.md)
 - [The claim protocol](claim-protocol.md)
 - [Reading data that is not cached](cold-reads.md)
+- [Reading a compaction's files](compactions.md)
 - [The cost of the bug fixes](cost-of-fixes.md)
 - [Differential testing](differential-testing.md)
 - [Review of the doubtful tests](doubtful-tests.md)

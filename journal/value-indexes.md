@@ -71,10 +71,22 @@ Nothing says in advance whether a key is nearly unique. The first batch of filte
 **On 24 nodes its net gain is unproven.** In a short run with thrashing caches, a lookup by reference fell from 111 tasks on 22 nodes to 16 on 6, but that build also kept queries within zones.
 Its task time did not fall, and the builders took 3.3% of a machine in the fourth minute. They read the key columns from the store at every driver, and small files whole.
 Two guards followed, neither measured there: the trial uses the largest splits, and an evicted filter is not built again within the hour.
-If a long run still shows the threads `split-filters` busy, the filters should be built once and copied between nodes.
+A later run still showed 0.8 cores in them, so the filters of large files are now [built once a zone](compactions.md).
 
-**The portal's ratio of a fifth is missed** ([figures](../docs/measurements/scans.md#the-portal)). A small tenant's warm panel takes 13 to 16 CPU ms on one node, of which opening 160 files and gathering
+**The portal's ratio of a fifth is missed** ([figures](#the-portal-against-7cca302)). A small tenant's warm panel takes 13 to 16 CPU ms on one node, of which opening 160 files and gathering
 take a fifth. Planning takes a quarter, and the rest is spread over decoding fragments, messages and thread switches. No faster scan can reach the target.
+
+## The portal against `7cca302`
+
+`portal` ran alone with `--analyst-rate 0 -- --disable admission`, as in [the target benchmark](../docs/contributing/target-benchmark.md).
+
+| Cluster and lake | Queries a minute | Warm-up; measurement | `7cca302`, CPU ms a query | With value indexes |
+|---|---|---|---|---|
+| The daily cluster, 26 million shipments | 1,200 | 50 s; 45 s | 180, with a p99 of 0.82 s | 108 at `4ccfa0b8`, with a p99 of 0.57 s |
+| Three nodes of one thread, 3 million shipments | 1,500 | 60 s; 35 s | 54, 53 | 38, 36 at `3e57b0f5` |
+
+The first row had under 600 queries of warm-up, so it mostly measures first reads and index builds. The ratio with warm caches is not measured.
+In `full` at `4ccfa0b8`, a portal query had 37 ms of task time.
 
 ## What remains
 
