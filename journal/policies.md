@@ -130,3 +130,34 @@ Catching has a cost, whose cause was not profiled; the kernel decodes its body f
 a new metric is withheld. `system.nodes` had the CPU time too.
 
 The duration remains, as in any engine that prunes by shared statistics.
+
+## The third review
+
+A model that had written none of this code ran statements as restricted users on `b30e00e9`. The reproductions of the five leaks no longer work, but three variants do.
+`test_known_policy_bugs.py` has a test for each row of this table.
+
+| Bug | Precondition | Effect |
+|---|---|---|
+| `(VALUES (0), (0)) g(i) JOIN t ON 1 / i = tenant WHERE salary > x` fails only if a file's upper bound exceeds `x` | A file with visible and hidden rows. It showed with 1,000 rows, and not with two | 31 queries gave the exact hidden maximum |
+| A node keeps its first approval of a name and a UUID. After two swaps, the table has that name again | A wildcard grant, and a read at that node before the first swap | Every row, also those added while it had the policy. A new node denies it |
+| In time travel a filter reads the column that had its name then. Only masked columns are tracked by ID | Another column has taken the name of the filter's | The rows that the earlier column assigns to the user |
+| `tenant IN (SELECT code::int …)` is refused for a `bigint` column | None | No leak, but `38c4e9f2` accepted it. `code::bigint` works |
+
+The first has the cause of the scan limit's leak, so the duration is not all that remains. An admin's `EXPLAIN` of the same query shows that the pruned table becomes the
+build side, and an empty build side skips the other input. It did not show in a table partitioned by the filter's column, or for a masked column.
+Closing each such outcome by itself will miss the next. Planning a policy's table from estimates that ignore the query's conditions might close the kind.
+
+These held:
+
+| Subject | Tried |
+|---|---|
+| Other names | Iceberg in a second catalog by a tag, a view, `COPY`, metadata tables and writes; Delta and Parquet there and through symbolic links |
+| Masked columns | Renamed, exchanged, dropped and added again, with time travel, in Iceberg; the first two in Delta |
+| Failing policies | 37 filters and 12 masks. None quoted a value or returned one in place of a failure. `code::int NOT IN (<no rows>)` and `> ALL` show the row on which the cast fails, as they would for any value |
+| Pruning | 58 queries at four thresholds around a hidden maximum, with a filter, a filter and `limits.scan_size`, and a mask. Only the errors of joins differed |
+| Statistics | `EXPLAIN`, profiles, all `system` tables, `/v1/overview` and `/v1/costs`, which the web UI reads, are denied. `/metrics`, `pg_class` and Trino's `stats` count no work. A user without a policy saw no SQL or table of another in the costs |
+| Flight sessions | Another user's token, with four state counts and at a second node, reads and changes nothing. A temporary table is denied after a policy change |
+| Shared state | 5,760 dashboard queries of three tenants and a user without a policy, under 24 policies, on two nodes between commits, with incremental runs forced. Each answer equalled its reference, apart from the refusal above. `now()` advances inside a caught expression |
+| Users without a policy | 14 queries with `TRY`, failing casts and subqueries have the answers and errors of `38c4e9f2` |
+
+Not tested: a browser, Hive tables, OIDC, LDAP, and whether a split's Bloom filter reveals that a hidden value exists, as no split was skipped in that attempt.
