@@ -48,13 +48,49 @@ Only a test covers this: no run under load has measured it apart.
 ## Result
 
 With all but the last change, the evaluator took 16 ms a query of `full` on the daily cluster instead of 25, although that run had a silent zone and a brownout.
-[The bounds](../docs/measurements/refreshes.md) for hard panels are met, and those for `wallboard`, for 30 viewers and for a cached refresh are not.
+On one busy node, `ae9d41c8` and `fdaaf31e` took 54 ms for a `wallboard` panel against 165 at `7cca302`, 0.25 for hard panels, and 3.35 times the CPU with 30 viewers.
+A cached refresh took 6.2 ms and a median of 152 ms after 45 s of warm-up. [The current figures](../docs/measurements/refreshes.md) have their own page.
+
+## Compactions on 96 cores
+
+At `38c4e9f2` the evaluators took 5 cores in the steady state, and 20 for the 20 s of a compaction, which had the only refusals of the healthy phase. The code showed why:
+
+- Every state of every node caught up at once, on up to eight jobs and ahead of other queries. Its drivers waited for 600 ms, and then ran the query too.
+- Four sightings, 70 s apart, sufficed for a state. The pages of many of the portal's tenants qualified, so each node read most of the lake, and evicted what its tasks needed.
+
+| Option | Verdict |
+|---|---|
+| **A run counts its rows before each costly step. Beyond a limit it releases its drivers, and waits for one of a few permits** | Built. The count needs no estimate of time, and no scan is in progress at those points |
+| The same after some time has passed | A paused scan may hold a column for which tasks wait. An overload would also move the cheap runs, which relieve it |
+| **A state needs eight sightings, in a count that decays in two minutes** | Built. A dashboard that refreshes once a minute for one viewer now has only the result index |
+| Compare each query's measured cost with the cluster's | Not built. The first run, which does the harm, precedes any measurement |
+
+The two runs below had different machines, the second about 20% slower, and `0dee8655` also [reads through peers](cold-reads.md) and admits differently. So no gain is known apart.
+
+| One run each | `38c4e9f2` | `0dee8655`, one permit a node |
+|---|---|---|
+| Steady state: evaluators' cores; answers a second | 5.3; 120 | About 4; 105 |
+| The same in a compaction | 20; 85 | 9 to 10; 26 |
+| Refused in the healthy phase's compaction; p99 of its worst 10 s | 464; 3.1 s | 728; 3.5 s |
+| The same in a compaction with a silent zone | 2,893; 5.3 s | 1,558; 2.9 s |
+
+**So the load of a compaction was moved, not removed.** The cluster now runs up to 120 wallboard panels a second at the two ticks in which the states are behind, and admission
+sees them. The permit was busy for 30 s, and computed for a third of that time. Nodes of 8 threads had two, needed 20 s and refused nothing. So a node of 4 threads now has two as well.
+
+Smaller findings, on one node:
+
+| Finding | Change |
+|---|---|
+| Four of 32 templates recomputed 0.5 to 1.7 million rows in each refresh. A `numeric` sum has a hidden `max` of the scale, and a float key a `bool_and` of the sign, and nearly every removed row has that extreme | Such an extreme also gets a count and a sum. A mean within one of it proves that a row still has it. In runs with different rates, the rows of a steady refresh fell from about 150,000 to under 10,000 |
+| With a backlog of 10 s, 131 runs ended in a period in which 31 queries took their answer. They preceded only 250 ms of the queue | They precede 3 s of it. Not measured apart |
+| A first run started only if the permit was free, so a dashboard got about one state for each refresh | Up to eight wait for it. Not measured apart |
 
 ## What remains
 
 - A refresh of an easy panel takes about 10 ms: a quarter planning, a quarter evaluation, and a third on the runtime and control threads. Parsing and binding
   are 6%, so a cache by text was not built.
 - Percentiles copy the lists of each changed group several times: 80 ms over 7 days. A window over few partitions is computed whole: 130 ms.
-- `min` and `max` recompute a million rows for each removed extreme. So do the histogram and the receivables, for a reason that was not found.
-- Each evaluator decodes the newest days after their compaction, so that work grows with the node count. Admission does not see the evaluator's CPU.
+- `min` and `max` recompute a million rows for each removed extreme.
+- While a state follows a compaction, each viewer's panel runs on the cluster. With 30 viewers that overloads it. A state could answer for the old files until the new ones are loaded, if a
+  compaction were trusted to keep the rows. Admission does not see the evaluator's CPU.
 - The scan tasks of a cheap query still run wherever their files are cached.
