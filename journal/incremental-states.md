@@ -81,7 +81,7 @@ Smaller findings, on one node:
 
 | Finding | Change |
 |---|---|
-| Four of 32 templates recomputed 0.5 to 1.7 million rows in each refresh. A `numeric` sum has a hidden `max` of the scale, and a float key a `bool_and` of the sign, and nearly every removed row has that extreme | Such an extreme also gets a count and a sum. A mean within one of it proves that a row still has it. In runs with different rates, the rows of a steady refresh fell from about 150,000 to under 10,000 |
+| Four of 32 templates recomputed 0.5 to 1.7 million rows in each refresh. A `numeric` sum has a hidden `max` of the scale, and a float key a `bool_and` of the sign, and nearly every removed row has that extreme | Such an extreme also gets a count and a sum. A mean within one of it proves that a row still has it. The rows that three dashboards computed in a steady 10 s fell from 6 to 12 million to 1 to 6, although that second run had ten times the viewers |
 | With a backlog of 10 s, 131 runs ended in a period in which 31 queries took their answer. They preceded only 250 ms of the queue | They precede 3 s of it. Not measured apart |
 | A first run started only if the permit was free, so a dashboard got about one state for each refresh | Up to eight wait for it. Not measured apart |
 
