@@ -95,6 +95,9 @@ impl Capacity {
             required_node_count = required_node_count.max(active_node_count + 1);
         }
         let finding = match bottleneck {
+            None if required_node_count > active_node_count => {
+                "nothing limits the cluster yet, but it has little room for bursts".to_owned()
+            }
             None => "nothing limits the cluster".to_owned(),
             Some(Bottleneck::Cpu) => "CPU limits the cluster".to_owned(),
             Some(Bottleneck::Connections) => {

@@ -135,7 +135,7 @@ def test_query_is_recorded_although_its_commit_got_no_confirmation(
         wait_until(lambda: "stopped driving a query" in (nodes.directory / LOG_NAME).read_text())
         has_recovered.set()
 
-        counter = 'shoal_queries_total{class="analyst",state="succeeded"}'
+        counter = 'shoal_queries_finished_total{class="analyst",state="succeeded"}'
         wait_until(lambda: get_metric(node, counter) == 1)
 
 
@@ -162,8 +162,11 @@ def test_query_is_recorded_although_its_accept_got_no_confirmation(
             run_query(node, "SELECT 1")
         has_recovered.set()
 
-        counter = 'shoal_queries_total{class="analyst",state="succeeded"}'
+        counter = 'shoal_queries_finished_total{class="analyst",state="succeeded"}'
         wait_until(lambda: get_metric(node, counter) == 1)
+        # For its client the statement has failed, and it is not counted as a success too.
+        counter = 'shoal_queries_total{{class="analyst",state="{}"}}'
+        assert [get_metric(node, counter.format(it)) for it in ["succeeded", "rejected"]] == [0, 1]
 
 
 def test_query_is_logged_although_its_node_drains_before_the_commit_is_confirmed(

@@ -1,6 +1,9 @@
 """Each statement is counted once, and costs are ranked by fingerprint, user and team."""
 
+import os
+import signal
 import threading
+import time
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -172,3 +175,28 @@ def test_incremental_evaluation_is_charged_to_its_query(binary_directory, tmp_pa
         nodes.write_table("sales.orders", {"n": range(1000)}, file_count=10)
         node = nodes.start_node("--test-switch=force-incremental", "--test-switch=no-query-sharing")
         wait_until(read_evaluated_query)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a node's account of a query leaves with the node"
+)
+def test_compute_time_of_a_cancelled_query_includes_a_drained_node(binary_directory, tmp_path):
+    def get_compute_micros(node: dict) -> int:
+        return call_api(node, f"/v1/queries/{query_id}/profile").json()["query"]["compute_micros"]
+
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        driver = nodes.start_node()
+        query_id = submit_query(driver, ENDLESS_QUERY)
+        wait_until(lambda: get_compute_micros(driver) > 10e6)
+        survivor = nodes.start_node()
+        nodes.wait_for_members()
+        os.kill(driver["pid"], signal.SIGTERM)
+        samples = []
+        while get_metric(survivor, "shoal_cluster_members") == 2:
+            running = call_api(survivor, "/v1/overview").json()["running"]
+            samples += [query["compute_micros"] for query in running]
+            time.sleep(0.2)
+
+        requests.delete(f"http://{survivor['http']}/v1/queries/{query_id}").raise_for_status()
+
+        assert get_compute_micros(survivor) >= max(samples)

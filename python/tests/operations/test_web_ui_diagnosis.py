@@ -14,7 +14,7 @@ from playwright.sync_api import Page, expect
 
 from support.browser import TIMEOUT_MILLIS, requires_chromium, run_browser
 from support.local_nodes import LocalNodes, call_api, connect_postgres, run_query, submit_query
-from support.nodes import wait_until
+from support.nodes import get_metric, wait_until
 from support.slow_clients import ENDLESS_QUERY, abandon_request
 
 PANEL_SQL = "SELECT sum(n) FROM sales.orders WHERE n % 1000 = {}"
@@ -63,6 +63,13 @@ def send_dashboards(node: dict, sql: str, client_count: int) -> Iterator[None]:
         yield
 
 
+def wait_for_replication(node: dict) -> None:
+    """Return once a round that began after the call has reached both successors."""
+    metric = "shoal_history_replications_total"
+    expected_count = get_metric(node, metric) + 4
+    wait_until(lambda: get_metric(node, metric) >= expected_count)
+
+
 def test_overload_asks_for_more_nodes(nodes, page):
     node = nodes.start_node("--threads=1")
     with send_dashboards(node, PANEL_SQL, client_count=24):
@@ -80,15 +87,33 @@ def test_small_cache_asks_for_memory(nodes, page):
         expect(page.locator("#reads")).to_contain_text("of 1 MiB")
 
 
-def test_lost_zone_is_named_and_the_node_table_is_not_clipped(nodes, page):
+def test_lost_zone_is_named(nodes, page):
     node, lost = nodes.start_node("--zone=east"), nodes.start_node("--zone=west")
     wait_until(lambda: "west" in str(call_api(node, "/v1/overview").json()["resources"]))
+    wait_for_replication(lost)
 
     os.kill(lost["pid"], signal.SIGKILL)
 
     page.goto(f"http://{node['http']}")
     expect(page.locator("#capacity")).to_contain_text('Zone "west" is lost')
-    expect(page.locator("#nodes")).to_contain_text("last seen")
+    expect(page.locator("#cpu")).to_contain_text("west: no node answers")
+
+
+def test_query_of_a_dead_driver_has_one_duration_and_the_node_table_is_not_clipped(nodes, page):
+    driver, *others = [nodes.start_node("--disable=avoidance") for _ in range(4)]
+    nodes.wait_for_members()
+    path = f"/v1/queries/{submit_query(driver, PANEL_SQL.format(1))}"
+    call_api(driver, f"{path}/result").raise_for_status()
+    expected_micros = call_api(driver, f"{path}/profile").json()["query"]["elapsed_micros"]
+    wait_for_replication(driver)
+
+    os.kill(driver["pid"], signal.SIGKILL)
+
+    for node in others:
+        report = call_api(node, f"{path}/profile").json()
+        assert report["query"]["elapsed_micros"] == expected_micros
+    page.goto(f"http://{others[0]['http']}")
+    expect(page.locator("#nodes")).to_contain_text(re.compile("last seen.*cores"))
     assert page.locator("#nodes").evaluate("it => it.scrollWidth <= it.clientWidth")
 
 

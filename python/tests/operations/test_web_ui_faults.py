@@ -103,6 +103,17 @@ def test_failed_cancel_outlasts_refreshes(node, page):
     expect(page.locator("#cancel-error")).to_be_hidden()
 
 
+def test_cancel_that_gets_no_reply_from_a_live_node_names_the_store(node, page):
+    query_id = submit_query(node, ENDLESS_QUERY)
+    page.route(f"**/v1/queries/{query_id}", lambda route: None)
+    page.goto(f"http://{node['http']}/#queries/{query_id}")
+
+    page.get_by_role("button", name="Cancel query").click()
+
+    expect(page.locator("#cancel-error")).to_contain_text("the ledger's object store")
+    cancel_query(node, query_id)
+
+
 def test_selected_text_is_marked_as_out_of_date_and_then_redrawn(node, page):
     query_id = submit_query(node, ENDLESS_QUERY)
     page.goto(f"http://{node['http']}/#queries/{query_id}")

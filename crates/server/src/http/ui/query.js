@@ -82,17 +82,10 @@ async function cancelQuery(queryId) {
     await fetchDocument(`v1/queries/${queryId}`, { method: "DELETE" });
     failedCancel = null;
   } catch (error) {
-    const reason = error instanceof UnreachableError ? await explainMissingAnswer(error) : error.message;
+    const reason = error instanceof UnreachableError ? "this node did not answer" : error.message;
     failedCancel = { queryId, message: `The cancel failed: ${reason}` };
   }
   if (location.hash.endsWith(queryId)) setContent("cancel-error", failedCancel?.message ?? "");
-}
-
-/** A cancel is a write to the ledger, and the overview needs no store. */
-async function explainMissingAnswer({ isTimeout }) {
-  const isNodeAlive = isTimeout && (await fetchDocument("v1/overview", {}).catch(() => null));
-  if (!isNodeAlive) return "this node did not answer";
-  return "the node answers, but the ledger's object store has not confirmed the cancel";
 }
 
 function createElapsedFigure({ elapsed_micros, row_count, takeover_count }, isEstimated) {

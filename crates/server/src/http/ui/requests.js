@@ -3,17 +3,27 @@
 import { createElement, setContent } from "./elements.js";
 
 const REQUEST_TIMEOUT_MILLIS = 8000;
+const PROBE_TIMEOUT_MILLIS = 2000;
 const SUGGESTED_NODE_COUNT = 3;
 
 /** The HTTP addresses to suggest if this node stops answering. */
 let otherAddresses = [];
 
-export class UnreachableError extends Error {
-  isTimeout = false;
-}
+export class UnreachableError extends Error {}
 
 export function setOtherNodes(nodes) {
   otherAddresses = nodes.slice(0, SUGGESTED_NODE_COUNT).map((node) => node.status.http_address);
+}
+
+/** A page's own URL may hold credentials, which `fetch` refuses. */
+function resolveUrl(path) {
+  return new URL(path, location.origin + location.pathname);
+}
+
+/** Unlike the requests for a query, this one needs no store. */
+function isNodeAnswering() {
+  const request = fetch(resolveUrl("ui/logo.svg"), { signal: AbortSignal.timeout(PROBE_TIMEOUT_MILLIS) });
+  return request.then((response) => response.ok, () => false);
 }
 
 /** `options` are those of `fetch`. The timeout includes the response's body. */
@@ -23,13 +33,13 @@ export async function fetchDocument(url, options) {
   const signal = AbortSignal.any([timeout.signal, options.signal].filter(Boolean));
   let response, body;
   try {
-    // A page's own URL may hold credentials, which `fetch` refuses.
-    const base = location.origin + location.pathname;
-    response = await fetch(new URL(url, base), { ...options, signal });
+    response = await fetch(resolveUrl(url), { ...options, signal });
     body = await (response.ok ? response.json() : response.json().catch(() => null));
   } catch {
-    const error = new UnreachableError("This node does not answer, so the figures below are out of date.");
-    throw Object.assign(error, { isTimeout: timeout.signal.aborted });
+    if (timeout.signal.aborted && url.startsWith("v1/queries/") && (await isNodeAnswering())) {
+      throw new Error("The node answers, but the ledger's object store has not, so the query's state is unknown.");
+    }
+    throw new UnreachableError("This node does not answer, so the figures below are out of date.");
   } finally {
     clearTimeout(timer);
   }
