@@ -61,6 +61,16 @@ def test_queries_that_share_a_write_keep_their_own_rows_and_log_rows(nodes, stor
     assert all(row["planning_ms"] is not None for row in rows)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the binding is a third record")
+def test_query_with_an_idempotency_key_takes_two_writes(nodes, store):
+    node = nodes.start_node(environment=store.get_environment())
+    fetch_result(node, submit_query(node, "SELECT 1", idempotency_key="key"))
+
+    records = ["binding", "accept", "manifest", "shared_manifest"]
+    names = [rf'shoal_ledger_writes_total\{{record="{record}"\}}' for record in records]
+    assert sum(get_metric(node, name) for name in names) <= 2
+
+
 def test_query_of_a_short_shape_gets_its_id_while_it_runs(nodes, store):
     node = nodes.start_node(environment=store.get_environment())
     sql = "SELECT sum(n) FROM generate_series(1, {}) t(n)"

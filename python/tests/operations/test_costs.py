@@ -108,6 +108,27 @@ def test_query_abandoned_while_it_runs_is_counted_once(
         assert count_dashboards(*nodes.nodes) == {"abandoned": 1}
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the first driver knows of the abandonment"
+)
+def test_abandoned_query_is_not_counted_again_after_a_takeover(binary_directory, tmp_path):
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        driver, successor = (nodes.start_node("--disable=avoidance") for _ in range(2))
+        nodes.wait_for_members()
+        path = f"/v1/queries/{submit_query(driver, ENDLESS_QUERY, 'dashboard')}"
+        abandon_request(driver, f"{path}/result", 1)
+        wait_until(lambda: count_dashboards(driver) == {"abandoned": 1})
+
+        os.kill(driver["pid"], signal.SIGKILL)
+        wait_until(lambda: get_metric(successor, "shoal_takeovers_total"))
+        requests.delete(f"http://{successor['http']}{path}", auth=("dashboard", PASSWORD))
+
+        wait_until(lambda: any(row[0] == "cancelled" for row in list_dashboard_rows(successor)))
+        # The counter may be incremented after the row is visible.
+        time.sleep(1)
+        assert not count_dashboards(successor)
+
+
 @pytest.fixture(scope="module")
 def node(binary_directory, tmp_path_factory) -> Iterator[dict]:
     """The second of two nodes, each of which has run the same panel with other literals."""
