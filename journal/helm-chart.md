@@ -12,3 +12,8 @@ One manifest could not express zones or pools. The chart has a Deployment for ea
 
 These were decided by reasoning, and none was measured. `test_helm_chart.py` takes 11 s. Its first autoscaling case expected five nodes for
 20 threads at 4 each, and never saw five: the API rounds each pod's 6.667 up.
+
+## Checks of the other deployment files
+
+Only earlier builds were started by `deploy/shoal.service`, under systemd 252: the nodes returned after SIGKILL and after a reboot.
+The same holds for drains behind `deploy/haproxy.cfg`, and for pauses and kills with clients of any protocol but Trino's.

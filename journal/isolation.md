@@ -122,7 +122,7 @@ The test of a failed query's files had always passed, because its pattern missed
 
 ## The run at `e08731e`
 
-One run of [the first command](../docs/isolation.md#testing-it) at `e08731e`, on an otherwise idle virtual machine with
+One run of [the first command](../docs/contributing/testing-guarantees.md#isolation) at `e08731e`, on an otherwise idle virtual machine with
 32 AMD EPYC cores. Each of its four clusters has three nodes of 2 threads and 2 GiB. **It exits with status 1.**
 
 | Careless queries | Dashboard queries | p50, ms | p99, ms | p99 to its value alone; the limit is 1.5 |

@@ -6,7 +6,7 @@ each by a formula for its inverse, and the binder's conversion to local time hid
 | Option | Outcome |
 |---|---|
 | An inverse for each function | Not built. Each is a second implementation whose rounding must agree with the first, for every unit and zone |
-| Map each file's bounds forwards | Not built. It costs an evaluation for each file, 1.5 million at the brief's scale, and row groups and pages would need it again |
+| Map each file's bounds forwards | Not built. It costs an evaluation for each file, 1.5 million in the largest benchmark, and row groups and pages would need it again |
 | Search for the boundary with the function itself | Chosen. Its result is a plain range, which manifests, files, row groups, pages and the filter on codes already use. The cost does not depend on the files |
 | Replace the filter by that range in the optimiser | Not built. A mistake would then add rows as well as lose them, and a plan template would depend on the literal |
 

@@ -55,5 +55,5 @@ The second answer chooses the size of the long run, which costs four times as mu
 ## The questions before the final runs
 
 Does the 30-minute target run hold on 96 cores, and on 192? The short run suggests no and yes, but it had neither slow nodes nor a brownout.
-If 192 cores hold, do 144? Does the run hold with a fifth of the data in memory? And does the brief's run on 400 nodes still hold, after
+If 192 cores hold, do 144? Does the run hold with a fifth of the data in memory? And does the run on 400 nodes still hold, after
 the redesign of fan-out and zones? Its harness was rehearsed with 12 nodes on two hosts of one machine.

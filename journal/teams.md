@@ -30,3 +30,7 @@ A team with one query at a time leaves threads idle at each stage's end, so it c
 | Ask every member, with claims in Lamport order | Chosen. No state outlives a query. It sends as many messages as the announcements did, and waits for the slowest reply |
 
 Counting all claims would refuse every query of a burst. With the order, 15 simultaneous queries at three nodes fill a limit of 3 exactly.
+
+## A team with one query
+
+With one query at a time and weights of 3:1, a team got 65% to 72% instead of 75%, in short runs of a build before `27fcca9c`.

@@ -47,3 +47,8 @@ since those between the client's token and the last may have expired. A client t
 
 A CSV file was rewritten in 73 ways. Columns in another order than the table's, under a header, were refused only because their types differed: of one type they would have been mixed up, as in PostgreSQL. Quoted empty numbers and lines of spaces were refused.
 All three are read now. A row of only delimiters stays a row of NULLs. Other delimiters and date orders are refused with their line, since a guess could be wrong.
+
+## One statement for each row
+
+pandas' `to_sql` sends one `INSERT` for each row by default. While each was a query, 100 rows took 0.25 s and 20,000 took 57–73 s.
+`fad1e0a4` evaluates `INSERT … VALUES` on the session's node, and they then took 0.05–0.08 s and 9.4–9.6 s.

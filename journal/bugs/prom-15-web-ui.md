@@ -17,6 +17,6 @@
 **Tests.** `python/tests/operations/test_web_ui_faults.py`, `test_query_of_a_stopped_cluster_is_shown_from_the_ledger`, and four in `crates/monitor`.
 
 **What remains.** No node knows whether a dead node's clients reattached, so the UI says that they may have got an error. A node that joined after a
-departure cannot mark its lost history. The lead that `shoal demo` once missed its slowed node was not examined.
+departure cannot mark its lost history. The report that `shoal demo` once missed its slowed node was not examined.
 
 **Cost.** One record for each statement while it is planned, and up to 1,500 abbreviated records in each replica.
