@@ -1,0 +1,1 @@
+"""Measures the dashboards' latency beside `CREATE TABLE AS`."""
