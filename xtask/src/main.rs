@@ -7,7 +7,7 @@ mod planted_bugs;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::thread::available_parallelism;
+use std::thread::{self, available_parallelism};
 use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -49,11 +49,20 @@ fn main() -> Result<()> {
         "setup" => repository.install_tools(),
         "lint" => {
             repository.install_python_environment()?;
-            repository.run_lints()
+            repository.lint_python()?;
+            repository.lint_rust()
         }
         "test" => {
-            repository.install_tools()?;
-            repository.run_lints()?;
+            thread::scope(|scope| {
+                // The installation waits for the network while the compiler has the cores.
+                let installation = scope.spawn(|| {
+                    repository.install_tools()?;
+                    repository.lint_python()
+                });
+                repository.lint_rust()?;
+                repository.build_tests()?;
+                installation.join().expect("the installation does not panic")
+            })?;
             repository.run_tests()
         }
         "dist" => {
@@ -66,7 +75,7 @@ fn main() -> Result<()> {
             repository.install_tools()?;
             // Superset needs an older SQLAlchemy.
             repository.install_separate_environment("superset", SUPERSET_PACKAGES)?;
-            repository.run_in(".", "cargo build --workspace --all-targets --locked")?;
+            repository.build_tests()?;
             repository.run_in("python", "pytest tests/clients/superset_check.py")
         }
         "plant-bugs" => {
@@ -178,18 +187,24 @@ impl Repository {
         install_if_changed(&directory, packages, || create_conda_environment(&directory, packages))
     }
 
-    fn run_lints(&self) -> Result<()> {
-        self.run_in(".", "cargo fmt --all --check")?;
+    fn lint_python(&self) -> Result<()> {
         self.run_in("python", "ruff check")?;
         self.run_in("python", "ruff format --check")?;
-        self.run_in("python", "mypy")?;
+        self.run_in("python", "mypy")
+    }
+
+    fn lint_rust(&self) -> Result<()> {
+        self.run_in(".", "cargo fmt --all --check")?;
         self.run_in(".", "cargo clippy --workspace --all-targets --locked -- -D warnings")
     }
 
-    fn run_tests(&self) -> Result<()> {
+    fn build_tests(&self) -> Result<()> {
         // `--all-targets` resolves the same features as `cargo test`, so the binaries for pytest
         // and the Rust tests share one build of DataFusion.
-        self.run_in(".", "cargo build --workspace --all-targets --locked")?;
+        self.run_in(".", "cargo build --workspace --all-targets --locked")
+    }
+
+    fn run_tests(&self) -> Result<()> {
         self.run_in(".", "cargo test --workspace --locked")?;
         let worker_count = available_parallelism()?.get().div_ceil(CORES_PER_TEST_WORKER);
         self.run_in("python", &format!("pytest --numprocesses {worker_count} --dist loadfile"))
