@@ -167,3 +167,7 @@ For PostgreSQL's regression scripts `join`, `subselect`, `aggregates`, `grouping
 | 1,103 | 43 | 74 | 11 | 0 | 1 |
 
 The last was a timeout of a lateral left join under `LIMIT`, whose left input is now limited first.
+
+With `--count 20000 --modes one-node`, seeds 8101 to 8103 at `4310d1c` gave no wrong answer: 59,987 queries agreed, 9 were skipped, and 4 were refused because a correlated `WITH` query read a volatile view.
+
+With `--count 20000 --divide`, seed 9101 at `38c4e9f2` and seeds 9102 and 9103 at `107a2897` had no failure: 59,993 queries agreed, and 7 were skipped.
