@@ -134,7 +134,7 @@ The duration remains, as in any engine that prunes by shared statistics.
 ## The third review
 
 A model that had written none of this code ran statements as restricted users on `b30e00e9`. The reproductions of the five leaks no longer work, but three variants do.
-`test_known_policy_bugs.py` has a test for each row of this table.
+The next section fixes each row of this table.
 
 | Bug | Precondition | Effect |
 |---|---|---|
@@ -161,3 +161,32 @@ These held:
 | Users without a policy | 14 queries with `TRY`, failing casts and subqueries have the answers and errors of `38c4e9f2` |
 
 Not tested: a browser, Hive tables, OIDC, LDAP, and whether a split's Bloom filter reveals that a hidden value exists, as no split was skipped in that attempt.
+
+## Plans that ignore pruning
+
+The planner reads a scan's splits in about 30 expressions, for sizes, bounds and counts. Any of them can change an error or the order of rows.
+
+| Option | Result |
+|---|---|
+| Fix the choice of the build side | Leaves broadcasts, samples, join indexes and each later rule |
+| Estimate from the files that the policy alone leaves | Lists all of a tenant's files for each query. An estimate still compares the user's constant with hidden bounds |
+| Do not prune by the user's conditions | A portal's date range would scan the whole table |
+| Split the plan with placeholders, and restore the pruned splits afterwards | Chosen. No rule can see the pruning, and the tasks are as few as before |
+
+The placeholders and the statistics have only the table's row and file counts, rounded up to powers of two. A scan keeps one split if all are pruned,
+since a stage without tasks evaluates no other input. A sample reads all splits, as a subset would be chosen among the survivors.
+With a subquery in the filter, a count at run time could include hidden rows, so such plans follow their estimates.
+
+Skipping that no filter repeats can spare a visible row its error. So such a scan has no top-N bound, no pruning for `min` and `max`, and no pruning by a join above an expression that can fail.
+That is a precaution: the four queries that tried it by a join had equal outcomes before too.
+
+`test_hidden_statistics.py` compares two tables that differ only in hidden values. On `b30e00e9`, 10 of its 48 cases differ, two of them by the order of rows; now none does.
+Which tasks exist still depends on pruning, and with that their timing.
+
+**Approvals.** Reading the ledger for each query would cost a request for each policy and table. An approval now ends at the table's next commit, when the node itself records a table,
+or after 5 s. What remains is a version that the node had shown before.
+
+**Time travel.** Mapping the policy's names to the earlier columns by ID would fail for a column that did not exist. The version is denied instead, if the policy's text mentions
+a column whose ID, or that of a nested field, differs from the current one.
+
+**Casts around a subquery's column.** A projection passes NULL on if each expression folds to NULL when any one of its columns is NULL. That needs no list of casts and kernels.

@@ -368,6 +368,14 @@ impl TableVersions {
         hash.filter(|it| *it != xxh3_64(b""))
     }
 
+    /// Returns a digest that each commit to the table changes.
+    pub fn get_state_digest(&self) -> u128 {
+        match &self.format {
+            Format::Iceberg(metadata, _) => metadata.content_digest,
+            Format::Other(source, _) => source.get_state_digest(),
+        }
+    }
+
     /// Returns the [`Table::list_column_ids`] of the columns that the metadata shows to have or to have
     /// had `name`.
     pub fn find_column_ids(&self, name: &str) -> BTreeSet<u64> {

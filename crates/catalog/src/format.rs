@@ -1,9 +1,11 @@
 //! What a table format provides: pinned versions that yield splits.
 
 use std::any::Any;
+use std::collections::BTreeMap;
+use std::slice;
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use async_trait::async_trait;
 use datafusion::common::Statistics;
 use shoal_core::{Result, TableVersion};
@@ -14,6 +16,33 @@ use crate::scan_plan::ScanPlan;
 /// Identifies a column by its name in data files.
 pub(crate) fn derive_column_id(physical_name: &str) -> u64 {
     xxh3_64(physical_name.as_bytes())
+}
+
+/// IDs by the names of a column and of the fields below it. A format without time travel needs none.
+pub(crate) type FieldIds = BTreeMap<Vec<String>, u64>;
+
+/// Calls `get_id` with each field of `schema` and its index at each depth. A map's children are its key and
+/// its value.
+pub(crate) fn map_field_ids(schema: &Schema, get_id: impl Fn(&Field, &[usize]) -> u64) -> FieldIds {
+    let mut ids = FieldIds::new();
+    let mut pending = vec![(Vec::new(), Vec::new(), &schema.fields()[..])];
+    while let Some((names, indexes, fields)) = pending.pop() {
+        for (index, field) in fields.iter().enumerate() {
+            let names = [&names[..], slice::from_ref(field.name())].concat();
+            let indexes = [&indexes[..], &[index]].concat();
+            ids.insert(names.clone(), get_id(field, &indexes));
+            let data_type = match field.data_type() {
+                DataType::Map(entries, _) => entries.data_type(),
+                other => other,
+            };
+            match data_type {
+                DataType::Struct(children) => pending.push((names, indexes, &children[..])),
+                DataType::List(element) => pending.push((names, indexes, slice::from_ref(element))),
+                _ => {}
+            }
+        }
+    }
+    ids
 }
 
 /// The rows of one version of a table.
@@ -35,6 +64,11 @@ pub(crate) trait TableFormat: Any + Send + Sync {
     /// Returns an ID for each column that a rename keeps. By default it is [`derive_column_id`] of the name.
     fn list_column_ids(&self) -> Vec<u64> {
         self.get_schema().fields().iter().map(|it| derive_column_id(it.name())).collect()
+    }
+
+    /// Returns the ID of each column and nested field, by its path. See [`Self::list_column_ids`].
+    fn map_field_ids(&self) -> FieldIds {
+        FieldIds::new()
     }
 
     fn estimate_statistics(&self) -> Option<Statistics>;

@@ -17,7 +17,7 @@ use datafusion::datasource::{DefaultTableSource, provider_as_source};
 use datafusion::execution::{SessionState, TaskContext};
 use datafusion::logical_expr::expr_rewriter::unnormalize_col;
 use datafusion::logical_expr::simplify::SimplifyContext;
-use datafusion::logical_expr::utils::{disjunction, split_conjunction};
+use datafusion::logical_expr::utils::{disjunction, merge_schema, split_conjunction};
 use datafusion::logical_expr::{
     Aggregate, Expr, FetchType, Join, JoinType, LogicalPlan, SkipType, TableScan, lit,
 };
@@ -28,6 +28,7 @@ use futures::TryStreamExt;
 use itertools::Itertools;
 use shoal_core::TestSwitch;
 use shoal_functions::extreme_rows::ExtremeRows;
+use shoal_functions::fallibility::can_expr_fail;
 use shoal_functions::lists::SINGLE_ELEMENT;
 use shoal_scan::{ScanContext, TableScanExec};
 
@@ -79,11 +80,31 @@ pub async fn prune_by_small_inputs(
         };
         let conditions =
             conditions.inspect_err(|error| tracing::debug!(%error, "a join prunes no file"));
+        let mut found = Vec::new();
         for condition in conditions.unwrap_or_default() {
-            trace_expression(join.large, condition, join.large_path.clone(), &mut filters);
+            trace_expression(join.large, condition, join.large_path.clone(), &mut found);
         }
+        let join_depth = join.large_path.len() - 1;
+        found.retain(|(path, _)| !may_reveal_hidden_rows(&plan, path, join_depth));
+        filters.extend(found);
     }
     filters.into_iter().try_fold(plan, |plan, (path, filter)| add_file_filter(plan, &path, &filter))
+}
+
+/// Returns whether the scan at `path` has hidden rows, and an operator on its way to the join at `join_depth`
+/// can fail. The bounds of hidden rows would then decide whether a visible row raises its error.
+fn may_reveal_hidden_rows(root: &LogicalPlan, path: &[usize], join_depth: usize) -> bool {
+    let mut operators = vec![root];
+    for (depth, &index) in path.iter().enumerate() {
+        operators.push(operators[depth].inputs()[index]);
+    }
+    let can_fail = |operator: &&LogicalPlan| {
+        let schema = merge_schema(&operator.inputs());
+        operator.expressions().iter().any(|it| can_expr_fail(it, &schema))
+    };
+    matches!(operators.pop(), Some(LogicalPlan::TableScan(scan))
+        if get_table(scan).is_some_and(Table::has_hidden_rows))
+        && operators[join_depth..].iter().any(can_fail)
 }
 
 fn find_joins<'a>(plan: &'a LogicalPlan, path: &mut Path, joins: &mut Vec<PruningJoin<'a>>) {

@@ -12,6 +12,8 @@ use crate::pruning::{Bounds, BoundsIndex, Dimension, Key, KeyRange};
 
 /// The assumed size in memory of a string, binary or nested value.
 const VARIABLE_WIDTH_BYTES: usize = 32;
+/// The assumed rows of a table with hidden rows whose metadata has no count.
+const UNKNOWN_ROW_COUNT: usize = 1 << 24;
 
 /// Accumulates the row counts and bounds of the files that a scan reads.
 pub(crate) struct StatisticsBuilder {
@@ -64,6 +66,19 @@ impl StatisticsBuilder {
             column_statistics,
         }
     }
+}
+
+/// Returns statistics for the columns `schema` of a table with hidden rows. Of the table's own `statistics`
+/// they keep only the row count, rounded up to a power of two.
+pub(crate) fn create_coarse_statistics(
+    schema: SchemaRef,
+    statistics: Option<Statistics>,
+) -> Statistics {
+    let row_count = statistics.and_then(|it| it.num_rows.get_value()?.checked_next_power_of_two());
+    let mut builder = StatisticsBuilder::new(schema);
+    builder.add_rows(row_count.unwrap_or(UNKNOWN_ROW_COUNT) as u64);
+    builder.columns.iter_mut().for_each(|(_, bounds)| *bounds = Bounds::UNKNOWN);
+    builder.build()
 }
 
 fn estimate_column(data_type: &DataType, bounds: Bounds, row_count: usize) -> ColumnStatistics {

@@ -14,7 +14,7 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use shoal_core::TestSwitch;
-use shoal_scan::{ScanContext, ScanSpec, get_field_id};
+use shoal_scan::{RowVisibility, ScanContext, ScanSpec, TableScanExec, get_field_id};
 use shoal_sql::convert_error;
 
 use crate::directory::Directory;
@@ -23,6 +23,7 @@ use crate::iceberg::PinnedSnapshot;
 use crate::join_pruning::is_time;
 use crate::pruning::ScanFilters;
 use crate::scan_plan::ScanPlan;
+use crate::statistics::create_coarse_statistics;
 
 /// One snapshot of a table, or one listing of a directory. Later changes do not affect it.
 #[derive(Clone)]
@@ -34,6 +35,7 @@ pub struct Table {
     file_filters: Vec<Expr>,
     /// See [`Self::with_scan_context`].
     scan_context: Weak<ScanContext>,
+    row_visibility: RowVisibility,
 }
 
 impl Table {
@@ -44,6 +46,7 @@ impl Table {
             is_pruning_enabled: !TestSwitch::NoPruning.is_enabled(),
             file_filters: Vec::new(),
             scan_context: Weak::new(),
+            row_visibility: RowVisibility::All,
         }
     }
 
@@ -58,12 +61,58 @@ impl Table {
 
     /// Returns a digest of all that the table's columns and rows depend on. A Hive table has none.
     pub fn compute_digest(&self) -> Option<u128> {
-        self.format.compute_digest()
+        // A plan without regard to hidden rows must not be reused for a user with a policy.
+        self.format.compute_digest().map(|it| it.wrapping_add(self.row_visibility as u128))
     }
 
     /// Returns an ID for each column, which identifies it in all versions of the table and under any name.
     pub fn list_column_ids(&self) -> Vec<u64> {
         self.format.list_column_ids()
+    }
+
+    /// Returns the columns whose names, or those of whose fields, identify other values in `other`, which is
+    /// another version of the table.
+    pub fn list_replaced_columns(&self, other: &Self) -> Vec<String> {
+        let [own_ids, other_ids] = [self, other].map(|it| it.format.map_field_ids());
+        let is_replaced =
+            |(path, id): &(Vec<String>, u64)| other_ids.get(path).is_some_and(|it| it != id);
+        own_ids.into_iter().filter(is_replaced).map(|(mut path, _)| path.swap_remove(0)).collect()
+    }
+
+    /// Returns the same snapshot for a user with a policy. Unless all rows are visible, its statistics are
+    /// independent of a query's conditions, and have no bounds.
+    pub fn with_row_visibility(self, row_visibility: RowVisibility) -> Self {
+        Self { row_visibility, ..self }
+    }
+
+    pub(crate) fn has_hidden_rows(&self) -> bool {
+        self.row_visibility != RowVisibility::All
+    }
+
+    /// Removes from the pruned `scan` all that would tell the planner which files were pruned.
+    async fn conceal_pruning(
+        &self,
+        session: &dyn Session,
+        mut scan: TableScanExec,
+    ) -> Result<TableScanExec, DataFusionError> {
+        let schema = scan.schema();
+        // Without a task, the other inputs of the scan's stage would not run, and so raise no error.
+        // No row of this split passes the query's conditions.
+        if scan.get_splits().is_empty() {
+            let mut filters = ScanFilters::new(session, &[], &schema, false)?;
+            filters.row_predicate = scan.get_predicate().cloned();
+            let mut plan = ScanPlan::new(self.create_spec(schema.clone()), filters, Some(1));
+            let outcome = self.format.plan_scan(&mut plan).await;
+            outcome.map_err(|error| DataFusionError::External(Box::new(error)))?;
+            plan.splits.truncate(1);
+            scan = plan.build();
+        }
+        let statistics = create_coarse_statistics(schema, self.format.estimate_statistics());
+        Ok(scan.with_statistics(statistics).with_table_file_count(self.count_files()))
+    }
+
+    fn create_spec(&self, schema: SchemaRef) -> ScanSpec {
+        ScanSpec { row_visibility: self.row_visibility, ..ScanSpec::new(&self.name, schema) }
     }
 
     /// Returns the same snapshot with [`shoal_sql::ROW_IDENTITY_COLUMNS`], if it is an Iceberg table's.
@@ -134,7 +183,11 @@ impl TableProvider for Table {
     }
 
     fn statistics(&self) -> Option<Statistics> {
-        self.format.estimate_statistics()
+        let statistics = self.format.estimate_statistics();
+        match self.has_hidden_rows() {
+            true => Some(create_coarse_statistics(self.schema(), statistics)),
+            false => statistics,
+        }
     }
 
     async fn scan(
@@ -162,13 +215,18 @@ impl TableProvider for Table {
         {
             compiled = ScanFilters { row_predicate: compiled.row_predicate, ..for_files };
         }
-        let mut plan = ScanPlan::new(ScanSpec::new(&self.name, output_schema), compiled, limit);
+        // It prunes rows that the plan's filters would pass on, and that could raise an error.
+        compiled.extreme_rows.take_if(|_| self.has_hidden_rows());
+        let mut plan = ScanPlan::new(self.create_spec(output_schema), compiled, limit);
         let outcome = self.format.plan_scan(&mut plan).await;
         outcome.map_err(|error| DataFusionError::External(Box::new(error)))?;
-        let scan = match self.scan_context.upgrade() {
+        let mut scan = match self.scan_context.upgrade() {
             Some(context) => plan.build().skip_absent_values(&context),
             None => plan.build(),
         };
+        if self.has_hidden_rows() {
+            scan = self.conceal_pruning(session, scan).await?;
+        }
         metrics::counter!("shoal_catalog_scans_total").increment(1);
         metrics::counter!("shoal_catalog_scan_planning_microseconds_total")
             .increment(started_at.elapsed().as_micros() as u64);

@@ -19,6 +19,14 @@ pub struct TablePolicy {
     pub column_masks: BTreeMap<String, String>,
 }
 
+impl TablePolicy {
+    /// Returns whether the policy only replaces columns with NULL, so that no query reads a hidden value.
+    pub fn has_only_null_masks(&self) -> bool {
+        self.row_filters.is_empty()
+            && self.column_masks.values().all(|it| it.trim().eq_ignore_ascii_case(NULL_MASK))
+    }
+}
+
 /// The policies of one user or group.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Policies {

@@ -14,6 +14,7 @@ mod digest;
 mod estimates;
 mod fragment;
 mod hash;
+mod hidden_rows;
 mod nesting;
 mod normalize;
 mod operators;
@@ -183,7 +184,7 @@ impl Default for SplitOptions {
 /// Splits `plan` into stages, which can be displayed or encoded.
 pub fn plan_stages(plan: PlanRef, options: &SplitOptions) -> Result<StagedPlan> {
     normalize::normalize_plan(plan)
-        .and_then(|plan| split::split_into_stages(&plan, options))
+        .and_then(|plan| hidden_rows::split_with_placeholders(plan, options))
         .and_then(|plan| {
             if options.is_incremental {
                 recurrence::break_window_ties(plan)

@@ -17,6 +17,7 @@ use shoal_sql::convert_error;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::analysis::{has_volatile_expression, list_operators, list_scans};
+use crate::hidden_rows::estimate_scan_rows;
 use crate::ordering::{rebuild_plan, sort_plan};
 use crate::split::list_window_functions;
 use crate::stages::{PlannedStage, PlannedTasks};
@@ -50,7 +51,7 @@ impl Recurrence {
 /// Returns `None` if no run of the unsplit `plan` could reuse the state of another. `sql` is the text
 /// of the query, and `settings` are those of its session.
 pub fn describe_recurrence(plan: &PlanRef, sql: &str, settings: impl Hash) -> Option<Recurrence> {
-    let row_counts = list_scans(plan).flat_map(|scan| scan.get_splits()).map(|it| it.row_count);
+    let row_counts = list_scans(plan).map(estimate_scan_rows);
     let is_large = row_counts.fold(0, u64::saturating_add) >= MIN_SCANNED_ROW_COUNT;
     if !is_large && !TestSwitch::ForceIncremental.is_enabled()
         || list_operators(plan).any(has_volatile_expression)

@@ -27,7 +27,8 @@ use crate::loader::{Loader, SharedScan};
 use crate::stream::{create_batch_stream, create_segment_stream};
 use crate::value_lookup::ValueCondition;
 use crate::{
-    Constant, ReadCounter, ScanContext, ScanSpec, Segment, SortBound, Split, get_field_id,
+    Constant, ReadCounter, RowVisibility, ScanContext, ScanSpec, Segment, SortBound, Split,
+    get_field_id,
 };
 
 /// The assumed decoded size of a string or binary value.
@@ -88,6 +89,11 @@ impl TableScanExec {
         &self.loader.scan.spec
     }
 
+    /// Returns whether a policy hides some of the rows or values that the files' statistics describe.
+    pub fn has_hidden_rows(&self) -> bool {
+        self.get_spec().row_visibility != RowVisibility::All
+    }
+
     /// Returns the predicate by which the scan skips data.
     pub fn get_predicate(&self) -> Option<&Arc<dyn PhysicalExpr>> {
         self.loader.scan.predicate.as_ref()
@@ -118,6 +124,11 @@ impl TableScanExec {
         self.table_file_count
     }
 
+    /// Returns this scan with other estimates of its output.
+    pub fn with_statistics(self, statistics: Statistics) -> Self {
+        Self { statistics: Some(Arc::new(statistics)), ..self }
+    }
+
     /// Returns the number of files that the scan's splits are parts of.
     pub fn count_files(&self) -> usize {
         self.get_splits().chunk_by(|left, right| left.url == right.url).count()
@@ -141,6 +152,10 @@ impl TableScanExec {
     /// any order, and may skip those that [`Self::get_sort_bound`] excludes. It must be read only once.
     pub fn with_sort_key(&self, column_index: usize, options: SortOptions) -> Self {
         let mut scan = self.clone();
+        // The bounds of hidden rows would decide the order of ties, and which rows raise errors.
+        if self.has_hidden_rows() {
+            return scan;
+        }
         scan.loader.sort_bound =
             SortBound::new(self.get_spec(), column_index, options).map(Arc::new);
         scan.loader.sort_row_groups();

@@ -54,6 +54,19 @@ pub struct ScanSpec {
     pub key_columns: SchemaRef,
     /// The files are not Parquet. The scan only divides them among tasks, and the operator above it reads them.
     pub is_opaque: bool,
+    /// Which of the scan's rows the query's user may know of.
+    pub row_visibility: RowVisibility,
+}
+
+/// How a user's policy restricts the rows or values of a table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum RowVisibility {
+    /// It hides nothing that the scan reads.
+    All,
+    /// By expressions on each row, or by the join of another table's policy.
+    ByExpression,
+    /// By a row filter with a subquery, whose join receives hidden rows.
+    BySubquery,
 }
 
 impl ScanSpec {
@@ -71,6 +84,7 @@ impl ScanSpec {
             pruning_field_ids: BTreeSet::new(),
             key_columns: Arc::new(Schema::empty()),
             is_opaque: false,
+            row_visibility: RowVisibility::All,
         }
     }
 

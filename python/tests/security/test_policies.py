@@ -385,8 +385,8 @@ def test_metrics_of_work_need_a_user_without_a_policy(node):
         previous = {user: read_samples(user) for user in users}
         run_query(node, sql, "tenant1")
         changes.append({user: read_samples(user) - previous[user] for user in users})
-    task_counts = [it["root"]["shoal_tasks_executed_total"] for it in changes]
-    assert task_counts[0] > task_counts[1]
+    row_counts = [it["root"]["shoal_scan_rows_total"] for it in changes]
+    assert row_counts[0] > row_counts[1]
     for user in users[1:]:
         unpruned, pruned = (
             {

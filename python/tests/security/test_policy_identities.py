@@ -1,6 +1,7 @@
 """A row filter or a mask holds when its table or column has another name."""
 
 import json
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -16,6 +17,7 @@ from support.local_nodes import LocalNodes, run_query
 ROWS = pa.table({"tenant": [1, 2], "salary": [101, 987654321]})
 TENANT_FILTER = 'row_filters."hr.staff" = "tenant = 1"'
 SALARY_MASK = 'tables = ["*"], column_masks."hr.staff.salary" = "NULL"'
+APPROVAL_SECONDS = 5
 
 
 @pytest.fixture
@@ -161,3 +163,68 @@ def test_replaced_delta_column_is_denied(nodes, physical_name):
     write_delta_commit(directory, 1, create_delta_metadata("staff", physical_names))
     for node in [nodes.nodes[0], nodes.start_node()]:
         assert_denied(node, "TABLE hr.staff", 'unmasked column "old_salary"')
+
+
+@pytest.mark.parametrize("observer", ["same node", "other node", "other node, with a commit"])
+def test_table_is_denied_after_a_second_swap(nodes, iceberg_table, observer):
+    catalog = iceberg_table.catalog
+
+    def swap_tables() -> None:
+        for old_name, new_name in [("staff", "swap"), ("next", "staff"), ("swap", "next")]:
+            catalog.rename_table(f"hr.{old_name}", f"hr.{new_name}")
+
+    catalog.create_table("hr.next", ROWS.schema)
+    nodes.write_users(maria=f'tables = ["hr.*"], {TENANT_FILTER}')
+    node = nodes.start_node()
+    observing_node = node if observer == "same node" else nodes.start_node()
+    run_query(node, "TABLE hr.next", "maria")
+    swap_tables()
+    if observer == "other node, with a commit":
+        catalog.load_table("hr.staff").append(ROWS)
+    run_query(observing_node, "TABLE hr.staff", "maria")
+    swap_tables()
+    if observer == "other node":
+        time.sleep(APPROVAL_SECONDS)
+    assert_denied(node, "TABLE hr.next", "is or was a name")
+
+
+@pytest.mark.parametrize(
+    ("policy", "is_denied"),
+    [
+        (TENANT_FILTER, True),
+        ('row_filters."hr.staff" = "staff.TENANT = 1"', True),
+        ('row_filters."hr.staff" = "staff IS NOT NULL"', True),
+        ('row_filters."hr.staff" = "(details).team = 1"', True),
+        ('column_masks."hr.staff.salary" = "CASE tenant WHEN 1 THEN salary END"', True),
+        ('row_filters."hr.staff" = "staff.salary = 101"', False),
+    ],
+)
+def test_time_travel_is_denied_if_a_policy_reads_a_replaced_column(
+    nodes, iceberg_table, policy, is_denied
+):
+    details = {"team": 1, "site": 2}
+    rows = pa.table({"tenant": [1], "owner": [2], "salary": [101], "details": [details]})
+    iceberg_table.catalog.drop_table("hr.staff")
+    table = iceberg_table.catalog.create_table("hr.staff", rows.schema)
+    table.append(rows)
+    sql = f"SELECT salary FROM hr.staff FOR VERSION AS OF {table.current_snapshot().snapshot_id}"
+    renames = {"tenant": "old", "owner": "tenant", "details.team": "old", "details.site": "team"}
+    for path, new_name in renames.items():
+        table.update_schema().rename_column(path, new_name).commit()
+    nodes.write_users(maria=f'tables = ["*"], {policy}')
+    node = nodes.start_node()
+    run_query(node, "SELECT salary FROM hr.staff", "maria")
+    if is_denied:
+        assert_denied(node, sql, "was another in this version")
+    else:
+        assert run_query(node, sql, "maria") == [(101,)]
+
+
+def test_delta_time_travel_is_denied_if_a_filter_reads_a_replaced_column(nodes):
+    directory = write_table(nodes, "staff", "delta")
+    exchanged_names = {"tenant": "salary", "salary": "tenant"}
+    write_delta_commit(directory, 1, create_delta_metadata("staff", exchanged_names))
+    nodes.write_users(maria=f'tables = ["*"], {TENANT_FILTER}')
+    node = nodes.start_node()
+    assert run_query(node, "SELECT * FROM hr.staff FOR VERSION AS OF 1", "maria") == []
+    assert_denied(node, "SELECT * FROM hr.staff FOR VERSION AS OF 0", "was another in this version")

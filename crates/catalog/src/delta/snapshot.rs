@@ -18,7 +18,7 @@ use super::index::{FileIndex, IndexedFile};
 use super::log::{format_version, parse_version};
 use super::schema::{check_features, convert_schema, has_same_schema};
 use crate::declared_schema::DeclaredSchema;
-use crate::format::{TableFormat, derive_column_id};
+use crate::format::{FieldIds, TableFormat, derive_column_id, map_field_ids};
 use crate::memory::MemorySize;
 use crate::pruning::{Dimension, KeyRange, compile_filters};
 use crate::scan_plan::ScanPlan;
@@ -149,6 +149,14 @@ impl TableFormat for DeltaSnapshot {
 
     fn compute_digest(&self) -> Option<u128> {
         Some(self.digest)
+    }
+
+    fn map_field_ids(&self) -> FieldIds {
+        map_field_ids(self.get_schema(), |_, indexes| {
+            let column = &self.declared.mapping[indexes[0]];
+            let field = indexes[1..].iter().try_fold(column, |it, &index| it.fields.get(index));
+            field.map_or(0, |it| derive_column_id(&it.names[0]))
+        })
     }
 
     fn list_column_ids(&self) -> Vec<u64> {

@@ -136,7 +136,7 @@ pub(crate) struct TableMetadata {
     /// The file's content, compressed with zstd, for the fields that only metadata tables show.
     pub(super) content: Box<[u8]>,
     /// Identifies the version.
-    pub(super) content_digest: u128,
+    pub(crate) content_digest: u128,
     pub name_mapping: Vec<MappedField>,
     /// See [`shoal_scan::ScanSpec::name_mapping_conflict`].
     pub name_mapping_conflict: Option<String>,

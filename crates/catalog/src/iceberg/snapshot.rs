@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use super::delete_index::DeleteIndex;
 use super::schema::ColumnTypes;
 use super::{Manifest, ManifestCache, ManifestList, TableMetadata, TableSchema};
-use crate::format::TableFormat;
+use crate::format::{FieldIds, TableFormat, map_field_ids};
 use crate::pruning::{Dimension, KeyRange, Predicate, compile_filters, has_same_keys};
 use crate::query_types::derive_query_type;
 use crate::scan_plan::ScanPlan;
@@ -258,6 +258,10 @@ impl TableFormat for PinnedSnapshot {
 
     fn get_schema(&self) -> &SchemaRef {
         &self.schema.query_schema
+    }
+
+    fn map_field_ids(&self) -> FieldIds {
+        map_field_ids(self.get_schema(), |field, _| get_field_id(field).unwrap_or_default() as u64)
     }
 
     fn list_column_ids(&self) -> Vec<u64> {

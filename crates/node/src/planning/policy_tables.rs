@@ -8,8 +8,11 @@
 use std::collections::BTreeSet;
 use std::hash::Hash;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
 
 use datafusion::catalog::TableProvider;
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use quick_cache::sync::Cache;
 use shoal_catalog::{Catalog, CatalogObject, ObjectKind, Table, TableVersions};
@@ -18,10 +21,13 @@ use shoal_core::{
     qualify_namespace,
 };
 use shoal_ledger::Ledger;
-use shoal_sql::TableName;
+use shoal_scan::RowVisibility;
+use shoal_sql::{TableName, may_filter_have_subquery, may_policy_read_column};
 use xxhash_rust::xxh3::Xxh3Default;
 
 const MAX_CHECKED_TABLES: usize = 4096;
+/// How long a node may still show an unchanged table that another node has since seen under a policy's name.
+const APPROVAL_SECONDS: u64 = 5;
 
 /// The tables of a user's policies, and the name and UUID of a table that passed the checks for them.
 type CheckedTable = (Vec<String>, (String, String), Option<u64>);
@@ -30,7 +36,13 @@ pub(crate) struct PolicyTables {
     catalog: Arc<Catalog>,
     ledger: Arc<Ledger>,
     /// A renamed table has a new pair of name and UUID, so its first query is checked and no entry expires.
-    checked: Cache<CheckedTable, ()>,
+    checked_names: Cache<CheckedTable, ()>,
+    /// The insertions into `checked_names`, each of which may have recorded a table in the ledger.
+    name_check_count: AtomicU64,
+    /// The digests of the tables that the ledger had under no policy's name. Any node may record one later,
+    /// so a digest changes with each commit, with `name_check_count` and after [`APPROVAL_SECONDS`].
+    approvals: Cache<u128, ()>,
+    created_at: Instant,
     /// The digests of the masked names and the columns that passed [`Self::check_masks`].
     checked_masks: Cache<u128, ()>,
 }
@@ -40,12 +52,15 @@ impl PolicyTables {
         Self {
             catalog,
             ledger,
-            checked: Cache::new(MAX_CHECKED_TABLES),
+            checked_names: Cache::new(MAX_CHECKED_TABLES),
+            name_check_count: AtomicU64::new(0),
+            approvals: Cache::new(MAX_CHECKED_TABLES),
+            created_at: Instant::now(),
             checked_masks: Cache::new(MAX_CHECKED_TABLES),
         }
     }
 
-    /// Sends requests only for the first read of `object` as `name`.
+    /// Sends requests for the first read of `object` as `name`, and to renew an entry of `approvals`.
     pub(crate) async fn check_read(
         &self,
         grants: &Grants,
@@ -67,23 +82,28 @@ impl PolicyTables {
             );
             return Err(report_denial(&key.0[0], &cause));
         }
-        let check = async {
+        let check_names = async {
             self.check_names(grants).await?;
-            let (Some(uuid_hash), None) = (key.2, grants.find_policy(&name.0, &name.1)) else {
-                return Ok(());
-            };
-            for policy_table in &key.0 {
-                if self.ledger.was_policy_table(policy_table, uuid_hash).await? {
-                    let name = format_table_name(&name.0, &name.1);
-                    return Err(report_denial(
-                        policy_table,
-                        &format!("is or was a name of \"{name}\""),
-                    ));
-                }
-            }
-            Ok(())
+            self.name_check_count.fetch_add(1, Ordering::SeqCst);
+            Result::<_>::Ok(())
         };
-        self.checked.get_or_insert_async(&key, Box::pin(check)).await
+        self.checked_names.get_or_insert_async(&key, Box::pin(check_names)).await?;
+        let (Some(uuid_hash), None) = (key.2, grants.find_policy(&name.0, &name.1)) else {
+            return Ok(());
+        };
+        let check_ledger = try_join_all(key.0.iter().map(async |policy_table| {
+            if !self.ledger.was_policy_table(policy_table, uuid_hash).await? {
+                return Ok(());
+            }
+            let name = format_table_name(&name.0, &name.1);
+            Err(report_denial(policy_table, &format!("is or was a name of \"{name}\"")))
+        }));
+        let period = self.created_at.elapsed().as_secs() / APPROVAL_SECONDS;
+        let mut hasher = Xxh3Default::new();
+        (&key.0, uuid_hash, table.get_state_digest()).hash(&mut hasher);
+        (self.name_check_count.load(Ordering::SeqCst), period).hash(&mut hasher);
+        let check_ledger = Box::pin(check_ledger.map_ok(drop));
+        self.approvals.get_or_insert_async(&hasher.digest128(), check_ledger).await
     }
 
     /// Fails if `table`, which is one of `versions`, has an unmasked column that has had the name of a mask
@@ -173,6 +193,36 @@ impl PolicyTables {
         });
         let Some((namespace, name, _)) = listed else { return Ok(None) };
         inspect_table(&namespace, &name).await
+    }
+}
+
+/// Fails if `table` is an earlier one of `versions`, in which `policy` would read another column or field
+/// than it does in the current version.
+pub(crate) async fn check_replaced_columns(
+    name: &TableName,
+    policy: &TablePolicy,
+    versions: &TableVersions,
+    table: &Table,
+) -> Result<()> {
+    if name.version == TableVersion::Current {
+        return Ok(());
+    }
+    let columns =
+        table.list_replaced_columns(&*versions.clone().load_table(&TableVersion::Current).await?);
+    let Some(column) = columns.iter().find(|it| may_policy_read_column(policy, &name.name, it))
+    else {
+        return Ok(());
+    };
+    let cause =
+        format!("reads \"{column}\"; that column or a field of it was another in this version");
+    Err(report_denial(&name.to_string(), &cause))
+}
+
+pub(crate) fn derive_row_visibility(policy: Option<&TablePolicy>) -> RowVisibility {
+    match policy.filter(|it| !it.has_only_null_masks()) {
+        None => RowVisibility::All,
+        Some(policy) if may_filter_have_subquery(policy) => RowVisibility::BySubquery,
+        Some(_) => RowVisibility::ByExpression,
     }
 }
 

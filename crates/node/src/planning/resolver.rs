@@ -16,6 +16,7 @@ use shoal_catalog::{
 };
 use shoal_core::{Error, ErrorKind, RequiredGrants, Result, Snapshots, TableVersion};
 use shoal_pgcatalog::SystemCatalog;
+use shoal_scan::RowVisibility;
 use shoal_sql::{
     Dialect, ROW_IDENTITY_SUFFIX, Relation, SAVED_RESULT_NAMESPACE, Session, TEMPORARY_NAMESPACE,
     TableName, TableResolver, ViewBinding,
@@ -24,6 +25,7 @@ use shoal_writer::RowSource;
 use tokio::sync::OnceCell;
 
 use crate::planning::metadata::Tables;
+use crate::planning::policy_tables::{check_replaced_columns, derive_row_visibility};
 use crate::planning::predictions::Predictions;
 use crate::planning::staged_writes::find_staged_table;
 
@@ -182,13 +184,16 @@ impl<'a> SnapshotRecorder<'a> {
         }
         let Some(plain_name) = name.name.strip_suffix(ROW_IDENTITY_SUFFIX) else {
             let object = self.pin_object(&name.namespace, &name.name).await?;
-            let relation = self.open_object(name, object.clone(), false).await?;
-            if let Some(policy) = self.session.get_grants().find_policy(&name.namespace, &name.name)
+            let policy = self.session.get_grants().find_policy(&name.namespace, &name.name);
+            let visibility = derive_row_visibility(policy);
+            let relation = self.open_object(name, object.clone(), false, visibility).await?;
+            if let Some(policy) = policy
                 && let (CatalogObject::Table(versions), Relation::Table(table)) =
                     (&object, &relation)
                 && let Some(table) = table.downcast_ref()
             {
                 self.tables.policy_tables.check_masks(name, policy, versions, table).await?;
+                check_replaced_columns(name, policy, versions, table).await?;
             }
             return Ok(relation);
         };
@@ -199,7 +204,8 @@ impl<'a> SnapshotRecorder<'a> {
             );
             return Err(Error::new(ErrorKind::PermissionDenied, message));
         }
-        self.open_object(name, self.pin_object(&name.namespace, &name.name).await?, true).await
+        let object = self.pin_object(&name.namespace, &name.name).await?;
+        self.open_object(name, object, true, RowVisibility::All).await
     }
 
     async fn open_object(
@@ -207,6 +213,7 @@ impl<'a> SnapshotRecorder<'a> {
         name: &TableName,
         object: CatalogObject,
         has_row_identities: bool,
+        row_visibility: RowVisibility,
     ) -> Result<Relation> {
         let report_other_kind =
             || Error::new(ErrorKind::UndefinedTable, format!("\"{name}\" is not an Iceberg table"));
@@ -229,7 +236,9 @@ impl<'a> SnapshotRecorder<'a> {
             }
         }
         Ok(Relation::Table(Arc::new(
-            Arc::unwrap_or_clone(table).with_scan_context(&self.tables.scan),
+            Arc::unwrap_or_clone(table)
+                .with_scan_context(&self.tables.scan)
+                .with_row_visibility(row_visibility),
         )))
     }
 }
@@ -271,7 +280,9 @@ impl TableResolver for SnapshotRecorder<'_> {
         if let CatalogObject::Table(table) = &object {
             self.policy_sources.lock().insert(table.get_name().to_owned());
         }
-        self.open_object(name, object, false).await
+        let policy = self.session.get_grants().find_policy(&name.namespace, &name.name);
+        let visibility = derive_row_visibility(policy).max(RowVisibility::ByExpression);
+        self.open_object(name, object, false, visibility).await
     }
 
     fn find_evolving_table_id(&self, name: &TableName) -> Option<u64> {

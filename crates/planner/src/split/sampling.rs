@@ -283,10 +283,11 @@ fn list_independent_columns<'a>(
     (0..sources.len()).filter(is_independent).collect()
 }
 
-/// Returns `scan` with at most `max_count` evenly spaced splits.
+/// Returns `scan` with at most `max_count` evenly spaced splits. One with hidden rows keeps all, which are
+/// [placeholders](crate::hidden_rows).
 fn sample_splits(scan: &TableScanExec, max_count: usize) -> TableScanExec {
     let splits = scan.get_splits();
-    let count = splits.len().min(max_count);
+    let count = if scan.has_hidden_rows() { splits.len() } else { splits.len().min(max_count) };
     let select = |index: usize| splits[(2 * index + 1) * splits.len() / (2 * count)].clone();
     scan.with_splits((0..count).map(select).collect())
 }

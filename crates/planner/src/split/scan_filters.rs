@@ -17,6 +17,7 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::utils::{ColumnIndex, JoinFilter};
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use itertools::Itertools;
+use shoal_functions::fallibility::can_physical_expr_fail;
 use shoal_scan::TableScanExec;
 
 use super::columns::{
@@ -82,6 +83,10 @@ impl ScanFilter {
         mut scan: TableScanExec,
     ) -> Result<TableScanExec> {
         let join = Join::from_plan(&self.join).expect("a filter belongs to a join");
+        // Otherwise the bounds of hidden rows would decide whether a visible row raises its error.
+        if scan.has_hidden_rows() && can_probe_fail(&self.join) {
+            return Ok(scan);
+        }
         let (probe, schema) = (join.get_input(JoinSide::Right), scan.schema());
         let max_key_count = match self.leaf.is::<TableScanExec>() {
             true => MAX_EMBEDDED_KEY_COUNT,
@@ -122,6 +127,22 @@ impl ScanFilter {
         }
         Ok(scan)
     }
+}
+
+/// Returns whether an expression of `plan`, or of an operator on its probe side, can fail for a row.
+fn can_probe_fail(plan: &PlanRef) -> bool {
+    std::iter::successors(Some(plan), |it| it.children().pop()).any(|operator| {
+        let Some(schema) = operator.children().pop().map(|it| it.schema()) else { return false };
+        let expressions = match (Join::from_plan(operator), list_output_expressions(operator)) {
+            (Some(join), _) => join.get_keys(JoinSide::Right),
+            (None, Some(outputs)) => outputs,
+            (None, None) => return true,
+        };
+        let predicate = operator.downcast_ref::<FilterExec>().map(FilterExec::predicate);
+        expressions.iter().chain(predicate).any(|it| can_physical_expr_fail(it, &schema))
+            || get_filter(operator)
+                .is_some_and(|it| can_physical_expr_fail(it.expression(), it.schema()))
+    })
 }
 
 /// The scan recognises a range only in that form.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{Column, DFSchemaRef, DataFusionError, JoinType, Result};
+use datafusion::common::{Column, DFSchemaRef, DataFusionError, JoinType, Result, ScalarValue};
 use datafusion::functions_aggregate::expr_fn::array_agg;
 use datafusion::logical_expr::expr::{
     InSubquery, SetComparison, SetQuantifier, in_subquery_tuple_values,
@@ -87,10 +87,12 @@ fn protect_plan(plan: LogicalPlan, tolerance: Tolerance) -> Result<Transformed<L
 
 /// Returns the greatest change of its inputs that `operator` passes on as the same kind of change.
 fn get_input_tolerance(operator: &LogicalPlan) -> Result<Tolerance> {
-    let is_column =
-        |expr: &Expr| !any_node(expr, |it| !matches!(it, Expr::Column(_) | Expr::Alias(_)));
     Ok(match operator {
-        LogicalPlan::Projection(it) if it.expr.iter().all(is_column) => Tolerance::NullValues,
+        LogicalPlan::Projection(it)
+            if it.expr.iter().all(|expr| propagates_null(expr, it.input.schema())) =>
+        {
+            Tolerance::NullValues
+        }
         LogicalPlan::Distinct(Distinct::All(_))
         | LogicalPlan::Subquery(_)
         | LogicalPlan::SubqueryAlias(_)
@@ -102,6 +104,25 @@ fn get_input_tolerance(operator: &LogicalPlan) -> Result<Tolerance> {
         LogicalPlan::Limit(it) if is_barrier(it)? => Tolerance::MissingRows,
         _ => Tolerance::None,
     })
+}
+
+/// Returns whether `expr` is NULL if any of its columns is, as a cast or a sum of columns is.
+fn propagates_null(expr: &Expr, schema: &DFSchemaRef) -> bool {
+    if !any_node(expr, |it| !matches!(it, Expr::Column(_) | Expr::Alias(_))) {
+        return true;
+    }
+    let is_null_without = |column: &Column| -> Result<bool> {
+        let (_, field) = schema.qualified_field_from_column(column)?;
+        let null = lit(ScalarValue::try_from(field.data_type())?);
+        let replace = |node: Expr| match node.try_as_col() == Some(column) {
+            true => Ok(Transformed::yes(null.clone())),
+            false => Ok(Transformed::no(node)),
+        };
+        let value = simplify_expression(expr.clone().transform_up(replace)?.data, schema);
+        Ok(value.as_literal().is_some_and(ScalarValue::is_null))
+    };
+    !contains_subquery(expr)
+        && expr.column_refs().into_iter().all(|it| is_null_without(it).unwrap_or(false))
 }
 
 /// Rewrites the expressions of one operator.

@@ -5,6 +5,7 @@ use shoal_core::{Error, ErrorKind, Result, TablePolicy};
 
 use super::{Query, Statement, create_parser, escapes, parse};
 use crate::dialects::Dialect;
+use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 /// Fails unless `text` is exactly one expression without parameters. The error does not quote it.
@@ -21,6 +22,39 @@ pub fn check_policy_expression(text: &str) -> Result<()> {
     }
     let message = "expected one SQL expression, without parameters or system catalogs";
     Err(Error::new(ErrorKind::Syntax, message))
+}
+
+/// Returns false only if no expression of `policy`, which is that of `table`, reads `column`.
+pub fn may_policy_read_column(policy: &TablePolicy, table: &str, column: &str) -> bool {
+    let [table, column] = [table, column].map(str::to_lowercase);
+    policy.row_filters.iter().chain(policy.column_masks.values()).any(|expression| {
+        let Ok(tokens) = list_tokens(expression) else { return true };
+        tokens.iter().enumerate().any(|(index, token)| {
+            let Token::Word(word) = token else { return false };
+            let is_qualifier = matches!(tokens[index + 1..], [Token::Period, Token::Word(_), ..]);
+            // Any other mention of the table may be its whole row. `U&"…"` may spell any name.
+            let name = word.value.to_lowercase();
+            name == column
+                || name == table && !is_qualifier
+                || name == "u" && tokens.get(index + 1) == Some(&Token::Ampersand)
+        })
+    })
+}
+
+/// Returns false only if no row filter of `policy` has a subquery.
+pub fn may_filter_have_subquery(policy: &TablePolicy) -> bool {
+    let starts_query = |token: &Token| {
+        matches!(token, Token::Word(word)
+            if matches!(word.keyword, Keyword::SELECT | Keyword::TABLE | Keyword::VALUES))
+    };
+    let has_query = |tokens: Vec<Token>| tokens.iter().any(starts_query);
+    policy.row_filters.iter().any(|it| list_tokens(it).map_or(true, has_query))
+}
+
+/// Omits white space and comments.
+fn list_tokens(expression: &str) -> Result<Vec<Token>> {
+    let tokens = escapes::tokenize_with_escapes(expression)?.into_iter().map(|it| it.token);
+    Ok(tokens.filter(|it| !matches!(it, Token::Whitespace(_))).collect())
 }
 
 /// Returns the visible rows of `table`. Their columns are followed by the value of each mask.
