@@ -183,6 +183,8 @@ That is a precaution: the four queries that tried it by a join had equal outcome
 `test_hidden_statistics.py` compares two tables that differ only in hidden values. On `b30e00e9`, 10 of its 48 cases differ, two of them by the order of rows; now none does.
 Which tasks exist still depends on pruning, and with that their timing.
 
+In a debug build on a busy machine, the portal's CPU with filters was 1.03 (cold), 1.03 and 1.17 times that with conditions, in rounds of about 125 queries. A timeout ended the fourth round.
+
 **Approvals.** Reading the ledger for each query would cost a request for each policy and table. An approval now ends at the table's next commit, when the node itself records a table,
 or after 5 s. What remains is a version that the node had shown before.
 
