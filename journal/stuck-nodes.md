@@ -9,7 +9,7 @@ A run of `38c4e9f2` with per-second data showed where:
 |---|---|
 | Refusals come in episodes of 3 to 25 s: compactions, a drain, the cut of a zone | None in the 145 s before the first compaction |
 | Most start with the wallboards' tick, and refuse queries that would have been in time | In their seconds, admitted queries had a median of 0.3 to 1.4 s, apart from two seconds. After the first refusals the wait fell from 1 s to 0.3 s |
-| The slowest queries waited for one of a few nodes | One batch took 3 to 9 s for 0.06 to 0.6 s of compute. 20 of the 22 slowest stages had no copy |
+| The slowest queries waited for one of a few nodes | One batch took 3 to 9 s for 0.06 to 0.6 s of compute. 19 of the 22 slowest stages had no copy |
 | One late copy disabled all others | It was charged the seconds for which the original had waited, and a driver earns 0.05 s a second. Copies fell from 30 a second to 1 to 7 in each episode |
 | Half of the tasks had no usable second replica until gossip removed the silent zone | From the code. Queues then waited for 5 s |
 | Congestion spread between zones | From the code. A node that stole one task counted the whole query in its backlog |
