@@ -46,4 +46,63 @@ Two changes have only unit tests, because the simulator has neither case: an eva
 - **A ninefold limit for an idle group** refused a third less with two stalled nodes. It was withdrawn after the collapse above.
 - **A shorter yield of heavy queries** (0.7 s) gained them 5% and cost light ones up to half.
 - **`heavy_panel_that_meets_the_objective_is_not_refused` was at its bound by chance.** Its one seed had 2,909 ms before these changes, 2,887 ms after them, and 3,006 ms after an unrelated change of a message.
-  Its panel now costs 16 CPU-seconds instead of 20, on six seeds.
+  Lowering its panel from 20 to 16 CPU-seconds, on six seeds, passed. A review found that weaker.
+
+## On 96 cores
+
+One run of `0dee8655`, which also has the changes to the evaluator and to cold reads, on machines that were about 20% slower: 97.1% were answered against 96.2%, and the
+worst p99 of the answers in 4 s fell from 8.9 to 4.7 s. The remaining refusals follow the wallboards' tick during a compaction, a drain or the loss of a zone, while the busiest nodes
+use 3.1 of their 4 cores and the hypervisor and the tunnels take the rest. In most of those seconds the admitted p99 was 2 to 3 s, so admitting more would miss the other bound.
+
+## Three spoilt runs of the daily cluster
+
+They refused up to 52% of a phase at half of the CPU, which looked like a regression. One node had used 52 CPU-seconds and its peers up to 260, and healthy nodes were judged slow over a dozen times a run.
+Other clusters were pinned to the cores of two nodes. With the nodes moved off them, the same build refused nothing. The runs
+show a real limit: with a third of the nodes starved and a zone lost, queues wait for 8 s while admission sees an idle group. Two of them also had 12 GiB a node instead of 14.
+
+## Earlier figures
+
+These were in the manual. The simulated ones have the older `target`, with six tasks a day and up to 14 days.
+
+### The daily cluster at `4ccfa0b8`
+
+One run of `full --rate 5000` on an idle machine with 32 cores, with 60 s of warm-up and `--phases 60s@healthy,60s@zone-silent,15s@recovery,40s@brownout`.
+**It met every bound.** Of 14,752 queries, none was refused, and 44 lost their connection to the silent zone in its first 10 s. The warm-up had 94 refusals.
+A sample of 84 answers matched DuckDB. A query took 0.093 CPU-seconds and sent 1.0 MB between nodes, 0.77 MB of it between zones. A million cost $26, $15 of it for that traffic.
+
+| Median; p99 in s | `portal` | `wallboard` | `drilldown` | Bounds |
+|---|---|---|---|---|
+| Healthy, with a compaction | 0.18; 0.83 | 0.28; 1.07 | 0.22; 0.99 | 1, 1.5 and 1.5 s |
+| One zone of three silent | 0.18; 0.74 | 0.25; 0.98 | 0.22; 1.46 | 3 s |
+| Brownout | 0.55; 2.08 | 0.70; 1.92 | 0.55; 1.56 | 3 s |
+
+No phase is longer than one window, and the healthy `portal` is within 20% of its bound. Slow nodes and spot replacement were not part of the run.
+
+### Zones, compactions and overload with cheap queries
+
+**Simulated** with `shoal-simulator load --workload target --link-megabytes 200 --share-loads`, which has no incremental queries and no derived structures.
+Six nodes are in three zones at `--load 0.42`, about 60% of their capacity, and the table has the worst of seeds 1 to 3. The other rows have seed 1.
+These are later builds than those above: `4ccfa0b8`, and `e0db51c3` for 24 nodes.
+
+| Nodes | Case | Admitted p99 | Refused | Last refusal |
+|---|---|---|---|---|
+| 6 | Healthy, seed 1 | 437 | None | |
+| | A zone killed; silent | 1,647; 1,726 | 3.5%; 3.7% | **12.7 s** |
+| | Cut off inbound; outbound | **3,275**; 1,464 | 1.5%; 1.0% | **12.2 s** |
+| | A zone ten times slower | 789 | None | |
+| | `--compacted-share` 0.07; 1 | 471; 2,657 | None; 7.7% | 3.3 s |
+| | A cold start | 1,690 | 3.5% | 2.6 s |
+| | `--load 7`, at which the answers are 41 to 44% of the compute time, against 70% at capacity | 1,972 | 80% | |
+| | `--load 0.8`: 82 to 93% CPU use | 977 | None | |
+| 20 | Healthy | 598 | None | |
+| | One slow CPU; peer link; store link, each with stragglers and a kill | **984**; 725; 823 | 0.3%; none; none | |
+| | A quarter at half speed | 1,098 | None | |
+| 24 in three zones | Healthy, at 49% CPU use; 2.5% of the bytes cross zones | 453 | None | |
+| | A slow CPU, stragglers and a kill | 577 | None | |
+| | A silent zone | 761 | None | |
+| | 75%; 84% CPU use | 880; 1,148 | None; under 0.1% | |
+| 128 in three zones | Under 0.1% of the bytes cross zones | 169 | None | |
+
+On processes, three of six one-thread nodes were replaced with 30 s notice (`--reclaim-at 5s --reclaim-count 3`), under `full --rate 900` on two million shipments
+and a busy machine. All 1,076 queries were answered, with a p99 of 1,260 in the worst window. The new nodes copied 760 MB of decoded columns from their peers,
+and read 257 MB of Parquet from the store. The gain in capacity was not measured.
