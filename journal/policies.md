@@ -192,3 +192,23 @@ or after 5 s. What remains is a version that the node had shown before.
 a column whose ID, or that of a nested field, differs from the current one.
 
 **Casts around a subquery's column.** A projection passes NULL on if each expression folds to NULL when any one of its columns is NULL. That needs no list of casts and kernels.
+
+## The fourth review
+
+A model that had not written `5bc398cd` read it and ran statements on its debug build. It found no wrong answer, and one more leak.
+
+| Subject | Tried | Differences |
+|---|---|---|
+| Answers from rounded statistics | `test_policy_plans.py`: counts, bounds, limits, self-joins with different pruning, scans with all files pruned and recursion, on Iceberg with equality deletes and a commit between runs. Four users, two nodes, three sets of test switches | 0 of 720 |
+| Other tables and shared state | The same queries on Delta, a partitioned Parquet directory and a file of three splits for one placeholder, alternating with a mask and a user without a policy. They had 500 hits of plan templates and 229 incremental answers | 0 of 828 |
+| Takeovers | Those queries after their driver was killed | 0 of 46 |
+| Time travel | Six spellings of a filter on a replaced column, by ID, tag, time and view, also after a rollback. Each is denied. A branch has the current schema, and shows the right rows | 0 of 108 |
+
+**The leak.** `SELECT count(*) FROM sites WHERE 1 / divisor > 0 AND id < (SELECT count(*) + 1 FROM staff WHERE salary > x)` fails only if hidden salaries exceed `x`.
+Twenty queries gave the hidden maximum. Placeholders hide pruning from the planner, but the executor makes one more choice: it filters a scan by an embedded build side
+only if that side's splits have at most 1/32 of the scan's rows. The guard in `ScanFilter::restrict_scan` covers a probe side with hidden rows, and not a build side.
+So the user needs a table without a policy whose size lies between 32 times the rows of the pruned and of the unpruned scan. Extending the guard to the build side should close it.
+Five other joins, and three queries aimed at pruning during planning or at a `LIMIT`, had equal outcomes. The same function's limit on a broadcast input's bytes was not tried.
+
+**The two known leaks.** Duration does reveal values. With cold files and a slow store, `statement_timeout` makes it a yes or no for each threshold, with no need to average.
+That gives a file's bounds, and so the value itself if one hidden row sets a bound. The 5 s approval reveals nothing new: it covers only a version that the node had shown under the same policy tables.
