@@ -39,6 +39,17 @@ fn frequent_panel_of_under_a_second_has_only_itself_refused() {
     }
 }
 
+/// Seeds 2, 7, 9 and 10 miss the objective, by up to 0.8 s.
+#[test]
+#[should_panic(expected = "the objective is missed")]
+fn heavy_panel_is_admitted_only_if_it_meets_the_objective() {
+    for seed in 1..=10 {
+        assert_objective_is_met(&format!(
+            "--workload large-files --nodes 6 --heavy-panel-seconds 20 --seed {seed}"
+        ));
+    }
+}
+
 #[test]
 #[should_panic(expected = "the ratio is missed")]
 fn slow_node_with_stragglers_and_kills_raises_p99_by_half_at_most() {

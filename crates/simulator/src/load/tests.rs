@@ -81,6 +81,13 @@ fn heavy_panel_that_meets_the_objective_is_not_refused() {
 }
 
 #[test]
+fn heavy_panel_near_the_objective_is_not_refused() {
+    let report =
+        run_arguments("--workload large-files --nodes 6 --heavy-panel-seconds 20 --seed 2");
+    assert_eq!(report.refused_dashboard_count, 0, "{report}");
+}
+
+#[test]
 fn silent_or_slow_zone_delays_the_others_no_more_than_a_dead_one() {
     let measure_p99 = |fault: &str| {
         let options = "--nodes 12 --zones 3 --warm-up 20 --duration 8 --load 0.3";
