@@ -81,3 +81,19 @@ pauses between its lookup and its listing, across that expiry and the new query,
 | Is the cause right? | Yes. Since `2254dce1` only a long scan overflows from its primary replicas, so all 6 tasks stay on the driver in 1 of 64 clusters. That happened in 1 of 12 fresh pairs of nodes: in 324 queries the second node ran no task, and so rightly asked for no credentials |
 | Does it remove the failure? | Yes, but for 1 cluster in 2²⁴. Each file was a task, and in all 12 pairs both nodes ran at least 8 tasks of the first query. If these files were ever packed into a few tasks, it would fail again |
 | Is it as strict? | Yes. The assertions and the timeout are the same, and exactly one request of each node must now serve four times the files |
+
+## Changes since `38c4e9f2`
+
+The reviewer is a model that wrote none of them. It read the changes to the fault, ledger, scheduler and simulator tests up to `288ac049`. `shoal_faults` and the drain tests are unchanged.
+
+| Change | Verdict |
+|---|---|
+| `11d5d29d` gives `heavy_panel_that_meets_the_objective_is_not_refused` a panel of 16 CPU-seconds on six seeds, after 20 on seed 2 had reached a p99 of 3,006 ms | **Weaker:** a failing test got a lighter workload. The old one passed by its seed: of seeds 1 to 24, six miss the objective, by up to 782 ms, and six refuse the panel. Both of its assertions are back at 20 CPU-seconds, the refusals as a test and the latency as an expected failure. The reviewer wrote those two, and nobody has checked them |
+| The same commit gives the expected failure with a slow node five seeds instead of two | Sound: the bound is the same, and must hold on more seeds before the bug counts as fixed |
+| `query_waits_until_it_fits_or_would_be_late` expects a refusal after 1.4 to 2 s, and an admission after 0.5 to 0.6 s, instead of either after 0.5 to 1.2 s | As strict: the documented wait changed, and both ranges are narrower |
+| The load simulator's `target` workload has other ranges and tables | It changes the input of `target_load_is_not_refused_at_four_fifths_of_the_cpu`, which still requires 78% of the CPU and no refusal. As strict |
+| Stalled nodes in the load simulator; boxed steps in the fault simulator | As strict: neither draws a random number, and no node stalls by default |
+| `run_without_victim` checks replicas in the batch's stage | As strict: the older tests have only stage 0 |
+| The Delta run moved into `test_faults.py` | As strict: both runs have the same arguments and assertions |
+| `test_short_path.py` and `test_query_log_recovery.py` wait on `shoal_queries_finished_total` | Stricter in two tests, which now also require that the client's error counts as no success. The test of an unconfirmed commit has the same count on the new metric, and no longer reads the clients' counter |
+| New tests of copies, waiting batches, loads through peers, a full store, keyed writes and the upgrade | They only add checks. `nearly_all_queries_wait_through_a_short_stall_of_all_nodes` allows 3% of refusals |

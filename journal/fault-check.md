@@ -460,6 +460,50 @@ The review only read the diffs.
 | `admission/tests.rs` has new counts | They follow the new limit, and are still exact. Four tests are new, but two are gone: nothing there checks that analysts' share shortens the dashboards' queue, a rule that the manual no longer has, or that the limit recovers after a late queue |
 | The same file's test of a heavy shape's turn | Slightly weaker. It refills the queue before it expects the refusal |
 
+## The eighth checker
+
+A model that wrote none of the code checked `b30e00e9`. **It found no violation.** `5bc398cd`, which fixes leaks past row filters and touches scans and the planner, came later and is unchecked.
+
+It reused the suite's processes and proxies, and wrote its own lake, clients and checks. The catalog was PostgreSQL, behind a proxy that lost or delayed a quarter of the commits' requests or replies.
+The large table had 3.2 million rows in eight files of over 16 MiB. Upserts by equality deletes, position deletes, deletes of the current extremes, compactions of up to four large files and commits to two joined tables
+landed every 2 to 3 s. The reference was DuckDB on a model that has each row's first and last version, so it reads no Iceberg file. psycopg, Trino's client, ADBC and HTTP sent the queries.
+At the end, new nodes on empty disks served every ID that a client had received.
+
+| Run | Nodes | Seconds | Reads checked | Incremental answers; background runs | Columns from peers | Copies that won | Takeovers |
+|---|---|---|---|---|---|---|---|
+| 1 | Two zones of 8, one thread, 640 MiB | 300 | 9,625 | 2,165; 314 | 4,829 | 1,240 | 122 |
+| 2 | Three zones of 2, two threads | 240 | 7,844 | 1,388; 211 | 1,587 | 838 | 33 |
+| 3 | Two zones of 2, with `force-incremental`, `duplicate-tasks` and both forced indexes | 150 | 3,845 | 2,869; 1,171 | 230 | 6,551 | 25 |
+
+The faults were 36 kills, 40 pauses, 18 slowdowns, 15 drains, 8 corrupted caches, 11 peer, 15 store and 7 zone partitions, 3 kills of a zone, one of all nodes, and 339 faults of the catalog.
+
+| Promise | Evidence |
+|---|---|
+| P1, P2: exact, on a snapshot that was current between the request and its accept | 21,314 reads across 22 compactions. Without an ID, as in Trino's protocol and ADBC, the rows must match a snapshot that was current before the reply |
+| Split filters | 4,801 of those are lookups, by keys that upserts and deletes keep changing. 34,620 splits were skipped |
+| Extremes under deletes | In 668 of the 980 such reads of the first two runs, some group had lost the last true value of its `bool_or` |
+| P3: one outcome, stored before any reply, within 60 s, and outliving all nodes | 13,829 IDs. The slowest outcome took 16.2 s from the request |
+| A confirmed write applies once, a failed one not at all | 931 and 127 writes of five concurrent writers, beside 58 by pyiceberg. 192 of the confirmed ones were an `UPDATE` or `MERGE` that appends to a list. Of 53 without an ID or an outcome, 9 applied, once each. pyiceberg read the final tables |
+| A write is visible once confirmed, and never in part | 718 reads of the written tables during the runs |
+| One key gives one write | 239 repetitions at a random node |
+| A Flight session keeps its first upload (finding 22) | 4,859 sessions read it back exactly. Some used another node for each call |
+
+In each record it planted 16 errors, one at a time, and reported all: missing, wrong and stale rows, a stale snapshot, a second outcome or ID, a lost result, an early reply, a late outcome,
+a lost, repeated or invisible insert, a repeated update, an applied failure, and a lost or foreign upload. Two development runs on earlier builds had no violation either.
+
+It did not cover P4, overload, grants, row filters, clock skew, retention, store outages, other catalogs, or three zones of eight. No metric shows that the zones of run 1 were groups; their size implies it.
+
+### The suite and the soak
+
+[The manual](../docs/measurements/faults.md) has both runs. The suite passed with no margin: 211 of 213 queries succeeded after their driver's death.
+
+23. **The soak failed on latency,** and was not repeated. Its four cores also ran two nodes of another benchmark for part of the time, and compilers. In the first eight minutes, at load averages of 23 to 45, nothing was refused
+    and no minute's p99 exceeded 1.7 s. At 47 to 67, up to 418 queries a minute were refused. In the last three, at about 32, nothing was refused, but p50 was 380 to 500 ms against 280 to 350 at the start.
+    I infer that contention is the cause, and have not shown it. Only 8 refusals were at pauses. In a one-minute rehearsal, 12 queries that were sent during a pause were refused as it ended, which made p99 3.4 s.
+
+The manual's earlier runs were seed 311 above, a run on Delta without a violation (`--delta --nodes 4 --duration 180 --seed 7`, 546 of 546 queries), and an hour's soak at `861cac4` on eight cores of its own.
+That soak answered all 120,683 queries, with a worst window of 2,827 ms, and p50 went from 257 to 236 ms.
+
 ## Review of the simulator's changes since `7cca302`
 
 A model that wrote none of them read the changes to the simulator's checker, clients, execution, faults, nodes, scenarios, store and world,
