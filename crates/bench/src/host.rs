@@ -318,6 +318,7 @@ async fn serve_run(
     if let Some(replica) = replica.filter(|_| options.distributed_check) {
         // The checker needs the nodes' memory.
         drop(host);
+        let checker = &checker.adapt_to_benchmark(options.load.is_target_benchmark());
         usage.verdict = Some(check_shard(checker, output, exchange, &replica.root, machine).await?);
     }
     exchange
