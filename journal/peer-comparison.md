@@ -75,3 +75,18 @@ TPC-H. With a cache of a tenth these were 3,210, 746 ms, 83.7 ms and 1.70 s.
 | Q20 | 0.86 | 1.97 | 3.30 | 3.88 | 0.59 | 0.15 |
 | Q21 | 5.03 | 4.76 | 6.86 | 9.68 | 2.17 | 0.36 |
 | Q22 | 0.45 | 0.76 | 1.34 | 1.63 | 0.23 | 0.13 |
+
+## Four engines on both sets of mixed panels
+
+The results at `b30e00e9` are in [benchmarks.md](../docs/measurements/benchmarks.md#the-mixed-benchmark).
+
+- **Rounds instead of random queries.** Trino needs 40 s for queries that take Shoal 2 s. With whole rounds of all templates and ranges, each engine
+  can get another number of queries and still the same mix.
+- **Row counts hid a wrong answer of a peer.** With values compared, ClickHouse differed on one template of 59: its `lead` returns 0 outside the partition unless the column is nullable.
+- **A rewrite that was valid for the first set was wrong for the second.** Trino's `IS NOT DISTINCT FROM` had become `=`, and `carrier_id` has NULLs. The check caught it.
+- **The earlier ratios to DuckDB's storage repeated the same days** in every round, template by template: 0.29 and 0.38, with worst templates of 1.7 and 2.8.
+  With other days in each round and all templates mixed, the means are 0.25 and 0.26, and the worst 4.0 and 2.1. The lists of rows were not profiled.
+- **Trino's throughput fell from 208 to 125 a minute** while another process took three of its cores, and its CPU time a query rose by only 4%. That run would have shown a ratio of 41.
+- **Trino got the smaller lake** for lack of time. Its ratio on the dense lake was not measured.
+- **The first benchmark on four shared cores,** with four nodes at 160 queries a minute, took 70, 81 and 70 ms of CPU a query, against the baseline's 485, 453 and 509.
+  The p99 was 389, 419 and 320 ms, against 3,352, 2,565 and 2,731.
