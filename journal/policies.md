@@ -207,7 +207,7 @@ A model that had not written `5bc398cd` read it and ran statements on its debug 
 **The leak.** `SELECT count(*) FROM sites WHERE 1 / divisor > 0 AND id < (SELECT count(*) + 1 FROM staff WHERE salary > x)` fails only if hidden salaries exceed `x`.
 Twenty queries gave the hidden maximum. Placeholders hide pruning from the planner, but the executor makes one more choice: it filters a scan by an embedded build side
 only if that side's splits have at most 1/32 of the scan's rows. The guard in `ScanFilter::restrict_scan` covers a probe side with hidden rows, and not a build side.
-So the user needs a table without a policy whose size lies between 32 times the rows of the pruned and of the unpruned scan. Extending the guard to the build side should close it.
+So the user needs a table without a policy whose size lies between 32 times the rows of the pruned and of the unpruned scan. The guard now covers the build side too, which nobody else has reviewed.
 Five other joins, and three queries aimed at pruning during planning or at a `LIMIT`, had equal outcomes. The same function's limit on a broadcast input's bytes was not tried.
 
 **The two known leaks.** Duration does reveal values. With cold files and a slow store, `statement_timeout` makes it a yes or no for each threshold, with no need to average.

@@ -27,7 +27,7 @@ use super::distribution::get_column_index;
 use super::join::Join;
 use crate::PlanRef;
 use crate::analysis::{
-    has_limit, has_volatile_expression, is_deterministic, is_reducing, list_operators,
+    has_limit, has_volatile_expression, is_deterministic, is_reducing, list_operators, list_scans,
 };
 use crate::operators::Exchange;
 use crate::ordering::rebuild_plan;
@@ -84,7 +84,10 @@ impl ScanFilter {
     ) -> Result<TableScanExec> {
         let join = Join::from_plan(&self.join).expect("a filter belongs to a join");
         // Otherwise the bounds of hidden rows would decide whether a visible row raises its error.
-        if scan.has_hidden_rows() && can_probe_fail(&self.join) {
+        // Those of an embedded scan decide whether its filter is cheap enough to be applied.
+        let has_hidden_rows =
+            scan.has_hidden_rows() || list_scans(&self.leaf).any(TableScanExec::has_hidden_rows);
+        if has_hidden_rows && can_probe_fail(&self.join) {
             return Ok(scan);
         }
         let (probe, schema) = (join.get_input(JoinSide::Right), scan.schema());

@@ -1,4 +1,4 @@
-"""The open leaks of hidden rows in docs/known-issues.md."""
+"""Side channels of hidden rows. The expected failures are in docs/known-issues.md."""
 
 import psycopg
 import pyarrow as pa
@@ -38,9 +38,6 @@ def raises_error(connection: psycopg.Connection, sql: str, error_type: type[Exce
     return False
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a scan filter depends on its build side's splits"
-)
 def test_error_in_a_joined_table_is_independent_of_hidden_values(binary_directory, tmp_path):
     with LocalNodes(binary_directory, tmp_path) as nodes:
         catalog = create_catalog(nodes, tmp_path.as_uri())
