@@ -206,9 +206,11 @@ A model that had not written `5bc398cd` read it and ran statements on its debug 
 
 **The leak.** `SELECT count(*) FROM sites WHERE 1 / divisor > 0 AND id < (SELECT count(*) + 1 FROM staff WHERE salary > x)` fails only if hidden salaries exceed `x`.
 Twenty queries gave the hidden maximum. Placeholders hide pruning from the planner, but the executor makes one more choice: it filters a scan by an embedded build side
-only if that side's splits have at most 1/32 of the scan's rows. The guard in `ScanFilter::restrict_scan` covers a probe side with hidden rows, and not a build side.
-So the user needs a table without a policy whose size lies between 32 times the rows of the pruned and of the unpruned scan. The guard now covers the build side too, which nobody else has reviewed.
-Five other joins, and three queries aimed at pruning during planning or at a `LIMIT`, had equal outcomes. The same function's limit on a broadcast input's bytes was not tried.
+only if that side's splits have at most 1/32 of the scan's rows. The guard in `ScanFilter::restrict_scan` covered a probe side with hidden rows, and not a build side.
+So the user needs a table without a policy whose size lies between 32 times the rows of the pruned and of the unpruned scan. Five other joins, and three queries aimed at pruning during planning or at a `LIMIT`, had equal outcomes. The same function's limit on a broadcast input's bytes was not tried.
+
+`24bc7181` extends the guard to the build side. On its optimised build the reviewer's six joins and 13 more variants had equal outcomes for both hidden maximums.
+The portal's CPU ratio was 1.04 (cold), 1.02, 1.05 and 1.09, against 1.06 in each round before the placeholders. Its lake has only 14 days, so the cost of coarse plans on a long history is unmeasured.
 
 **The two known leaks.** Duration does reveal values. With cold files and a slow store, `statement_timeout` makes it a yes or no for each threshold, with no need to average.
 That gives a file's bounds, and so the value itself if one hidden row sets a bound. The 5 s approval reveals nothing new: it covers only a version that the node had shown under the same policy tables.
