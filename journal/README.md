@@ -143,6 +143,8 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [Benchmarks of earlier commits](earlier-benchmarks.md)
 - [Memory limits and skew at earlier commits](earlier-memory-and-skew.md)
 - [Client protocols and TLS at earlier commits](earlier-protocols.md)
+- [Scale at earlier commits](earlier-scale.md)
+- [Slow nodes, faults and overload at earlier commits](earlier-scheduling.md)
 
 ## Bugs
 

@@ -47,13 +47,34 @@ One node had read 10 GB from the store, only 3 GB of it for winning tasks. The e
 Why are queries refused in the healthy phase, with half of the CPU idle? The daily cluster does not show it. This run records each node's counters and
 its threads' CPU time every 2 s, through a compaction, a replacement and a silent zone. The next build then runs on the same lake, to see which fixes hold.
 
+`38c4e9f2` answered 96.2% of `200s@healthy,70s@spot,70s@zone-silent,20s@recovery`. Between events p99 was 0.6 to 0.9 s at 31 cores, and every healthy refusal fell in a compaction.
+Its 280 MB of new files caused 7.5 GB of reads, and the evaluators went from 5 to 15 cores. The slowest queries were single batches that waited 7 s on one node and were never copied.
+[Compactions](compactions.md) and [stuck nodes](stuck-nodes.md) have the changes that followed.
+
+With `--disable admission`, a compaction had a p99 of 5.2 s, and the silent zone ended in a collapse that did not recover: thousands of unfinished queries wrote checkpoints until the
+stand-in returned errors, and the nodes isolated themselves. So refusing less is no fix.
+
 ## The question before the fourth set of machines
 
 Do the fixes for compactions and stuck nodes remove the refusals on 96 cores? And if not, do twice the cores and memory, as 24 nodes of 8 threads?
 The second answer chooses the size of the long run, which costs four times as much as this one.
+
+At `0dee8655`, on slower machines, 96 cores answered 97.1%. Store reads in a compaction fell to an eighth, and **its refusals rose from 464 to 724**, so the guess that
+the store's link caused them was wrong. The evaluators now decline while they rebuild, and the cluster runs those panels instead. 192 cores met every bound.
 
 ## The questions before the final runs
 
 Does the 30-minute target run hold on 96 cores, and on 192? The short run suggests no and yes, but it had neither slow nodes nor a brownout.
 If 192 cores hold, do 144? Does the run hold with a fifth of the data in memory? And does the run on 400 nodes still hold, after
 the redesign of fan-out and zones? Its harness was rehearsed with 12 nodes on two hosts of one machine.
+
+[The figures](../docs/measurements/target.md) answer each with no. 144 cores were not tried, since 192 missed. 312 were tried instead, the most that the budget allowed for a full run.
+
+- **The short run misled.** It had two compactions and the long one ten, and the worst window decides. The hypervisor also took 19 cores instead of 7.
+- **Slow nodes miss 1.5x by design, not only by size.** The median window with slow nodes on 192 cores was already 1.5 to 1.7 times the healthy phase's p99.
+- **The stand-in's one machine is part of the result.** It serves the ledger, the catalog and all new files, and compacts them too. When the hypervisor took half of it, 312 cores stalled for a minute.
+  A next run should put the lake's writer and the new files on machines of their own.
+- **The runs overlapped,** to save time. The 400-node run's healthy minutes coincided with the other runs' checks and with the start of the 312 cores, and it did not record stolen time. That was a mistake: its miss cannot be attributed.
+- **The distributed check ignored the sample** and compared all 23,000 kept answers, which took 12 minutes. On two machines DuckDB ran out of disk for 25 of them. Those were compared again alone, and matched.
+
+The next step is to keep a panel's state across a compaction, or to share one full run among its viewers while the state is rebuilt.
