@@ -462,7 +462,7 @@ The review only read the diffs.
 
 ## The eighth checker
 
-A model that wrote none of the code checked `b30e00e9`. **It found no violation.** `5bc398cd`, which fixes leaks past row filters and touches scans and the planner, came later and is unchecked.
+A model that wrote none of the code checked `b30e00e9`. **It found no violation.** `5bc398cd`, which fixes leaks past row filters and touches scans and the planner, came later. So its scripts ran once more, unchanged, on `24bc7181`: two zones of 2 nodes for 150 s, with 9 kills and 12 pauses. They found no violation in 4,220 reads, 217 confirmed writes and 948 first uploads.
 
 It reused the suite's processes and proxies, and wrote its own lake, clients and checks. The catalog was PostgreSQL, behind a proxy that lost or delayed a quarter of the commits' requests or replies.
 The large table had 3.2 million rows in eight files of over 16 MiB. Upserts by equality deletes, position deletes, deletes of the current extremes, compactions of up to four large files and commits to two joined tables
