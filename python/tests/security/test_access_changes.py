@@ -98,9 +98,9 @@ def test_query_log_in_the_warehouse_is_no_table(cluster, ledger_path):
     (cluster.directory / "link").symlink_to("warehouse")
     (cluster.directory / ledger_path).mkdir(parents=True)
     node = write_query_log(cluster, f"--ledger={cluster.root_url}/{ledger_path}")
-    # The log alone would make a valid table.
+    # The log alone would make a valid table. A running write removes its own staging file.
     for path in (cluster.directory / "warehouse/a").glob("b/c/results/*/*"):
-        path.unlink()
+        path.unlink(missing_ok=True)
 
     for table in ["shoal.system", "a.b"]:
         with pytest.raises(psycopg.DatabaseError) as raised:
