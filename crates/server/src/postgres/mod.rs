@@ -15,6 +15,7 @@ mod oauth;
 mod parameters;
 mod portals;
 mod prepared_commands;
+mod renewal;
 mod rows;
 mod scram;
 mod startup;

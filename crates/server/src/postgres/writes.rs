@@ -86,20 +86,6 @@ impl Connection {
         outcome.map(drop).inspect_err(|_| _ = self.finish_transaction(false))
     }
 
-    /// Keeps the files of an active session's tables from expiring.
-    pub(super) async fn renew_temporary_objects(&mut self) -> Result<(), Failure> {
-        let session = self.transaction.get_session();
-        if session.has_temporary_objects() && self.transaction.status != TransactionStatus::Error {
-            let service = self.service.get_write_service()?;
-            let renewal = service.renew_temporary_objects(session.get_temporary_objects()?);
-            // The files are still readable after a failure, and the next statement tries again.
-            if let Ok(Some(objects)) = renewal.await {
-                self.set_temporary_objects(objects)?;
-            }
-        }
-        Ok(())
-    }
-
     /// A transaction's write to a catalog stays.
     pub(super) fn discard_temporary_objects(&mut self) -> Result<()> {
         let mut objects = self.transaction.get_session().get_temporary_objects()?.clone();
