@@ -156,6 +156,10 @@ def join_sql(expressions: Scope) -> str:
 class ExpressionGenerator:
     """Generates expressions over the columns of `scope`, which must not be empty."""
 
+    literals = _LITERALS
+    functions = _FUNCTIONS
+    generic_functions: Sequence[str] = _GENERIC_FUNCTIONS
+
     def __init__(
         self, chooser: Chooser, scope: Scope, generate_subquery: SubqueryGenerator | None = None
     ) -> None:
@@ -169,8 +173,11 @@ class ExpressionGenerator:
 
     def generate_literal(self, type_: Type) -> str:
         if self._chooser.choose_bool(0.06):
-            return f"NULL::{type_.value}"
-        return self._chooser.choose(_LITERALS[type_])
+            return self.generate_null(type_)
+        return self._chooser.choose(self.literals[type_])
+
+    def generate_null(self, type_: Type) -> str:
+        return f"NULL::{type_.value}"
 
     def generate_column(self, type_: Type) -> str:
         """Return a column of `type_`, or a literal if the scope has none."""
@@ -189,7 +196,7 @@ class ExpressionGenerator:
             if kind == "subquery" and self._generate_subquery:
                 return self._generate_subquery(type_)
             if kind == "function":
-                template = self._chooser.choose([*_FUNCTIONS[type_], *_GENERIC_FUNCTIONS])
+                template = self._chooser.choose([*self.functions[type_], *self.generic_functions])
                 return self._fill_template(template, type_, depth - 1)
             return (self.generate_column if kind == "column" else self.generate_literal)(type_)
 

@@ -5,6 +5,7 @@
 //! the cluster: tables come from a [`TableResolver`].
 
 mod bind;
+mod column_rules;
 mod context;
 mod dialects;
 pub mod names;
@@ -19,6 +20,7 @@ mod tables;
 mod templates;
 mod types;
 
+pub use column_rules::{COLUMN_RULES_PROPERTY, ColumnRule, WRITE_DEFAULT_KEY};
 pub use context::{create_session_config, create_task_context};
 pub use dialects::Dialect;
 pub use optimize::{add_required_sorts, derive_trusted_ordering, unwrap_plan};

@@ -176,7 +176,9 @@ impl Pinner<'_> {
                 Some(view) => view.temporary_names.contains(&mention.name),
                 None => self.session.find_temporary_object(&mention.name).is_some(),
             };
-            if is_temporary && mention.namespace.is_none() && scope.namespace.is_none() {
+            if mention.is_target && query.target_namespace.is_some() {
+                tables.to_mut()[index].namespace = query.target_namespace.clone();
+            } else if is_temporary && mention.namespace.is_none() && scope.namespace.is_none() {
                 tables.to_mut()[index].namespace = Some(TEMPORARY_NAMESPACE.to_owned());
             }
         }

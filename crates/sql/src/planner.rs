@@ -15,6 +15,7 @@ use shoal_functions::deadline::run_with_timeout;
 use shoal_functions::trino::types::TYPE_KEY;
 
 use crate::bind::{Binder, BoundQuery, OutputColumn};
+use crate::column_rules::COLUMN_RULE_KEY;
 use crate::context::get_shared_state;
 use crate::optimize::{unnest_subqueries, unwrap_plan};
 use crate::pinning::pin_tables;
@@ -225,6 +226,7 @@ fn name_result_columns(schema: &Schema, columns: &[OutputColumn]) -> SchemaRef {
     let fields = schema.fields().iter().zip(columns);
     let fields = fields.map(|(field, column)| {
         let mut field = field.as_ref().clone().with_name(&column.name);
+        field.metadata_mut().remove(COLUMN_RULE_KEY);
         if let Some(trino_type) = &column.value.sql_type.trino_type {
             field.metadata_mut().insert(TYPE_KEY.to_owned(), trino_type.encode());
         }

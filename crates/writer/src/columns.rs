@@ -1,31 +1,88 @@
-//! Matches the columns of a statement's query with those of an existing table.
+//! Matches the columns of a statement's query with those of its table.
 
 use std::sync::Arc;
 
+use arrow::array::{ArrayRef, StringViewArray, UInt32Array, new_null_array};
+use arrow::compute::take;
 use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
+use serde_json::{Map, Value, json};
 use shoal_commit::{FileLayout, RowChanges, RowClause};
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_sql::{Dialect, RowClause as SqlClause, Write, WriteAction};
+use shoal_functions::decimals::NUMERIC;
+use shoal_sql::{
+    COLUMN_RULES_PROPERTY, ColumnRule, Dialect, RowClause as SqlClause, Session, TableDefinition,
+    TextConverter, WRITE_DEFAULT_KEY, Write, WriteAction,
+};
 
 use crate::row_changes::LEADING_COLUMN_COUNT;
-use crate::schemas::parse_fields;
+use crate::schemas::{conform_array, parse_fields};
+use crate::{create_unsupported_error, report_encoding_error};
 
-/// Sets the clauses of `layout`, and returns the types that the query's columns must have.
+/// Returns the columns of `layout` as a statement in `dialect` supplies them. `properties` are their table's.
+pub(crate) fn describe_input_columns(
+    layout: &FileLayout,
+    properties: &Value,
+    dialect: Dialect,
+) -> Result<Fields> {
+    let rules = properties[COLUMN_RULES_PROPERTY].as_str().unwrap_or_default();
+    // In Trino's dialect, a `numeric` column is the decimal that stores it.
+    let is_needed = |rule: ColumnRule| dialect == Dialect::Postgres || !rule.is_numeric();
+    let fields = ColumnRule::attach_all(&parse_fields(&layout.schema)?, rules, is_needed);
+    Ok(fields.iter().map(|it| ColumnRule::convert_to_input(it)).collect())
+}
+
+/// Returns the [`COLUMN_RULES_PROPERTY`] of a new `schema` for `columns`, or `None` if no column has a rule.
+pub(crate) fn format_column_rules(
+    schema: &Value,
+    columns: &Fields,
+    definition: &TableDefinition,
+) -> Option<String> {
+    let rules = columns.iter().enumerate().filter_map(|(index, column)| {
+        let declared = definition.column_rules.get(index).copied().flatten();
+        let computed = (*column.data_type() == NUMERIC).then_some(ColumnRule::RoundedNumeric);
+        Some((schema["fields"][index]["id"].to_string(), json!(declared.or(computed)?)))
+    });
+    Some(Map::from_iter(rules)).filter(|it| !it.is_empty()).map(|it| Value::from(it).to_string())
+}
+
+/// Returns `row_count` copies of the value that `field` gets if a write omits it.
+pub(crate) fn create_default_column(field: &Field, row_count: usize) -> Result<ArrayRef> {
+    let Some(text) = field.metadata().get(WRITE_DEFAULT_KEY) else {
+        return Ok(new_null_array(field.data_type(), row_count));
+    };
+    let data_type = match field.data_type() {
+        nested if nested.is_nested() => {
+            let name = field.name();
+            return Err(create_unsupported_error(format!(
+                "the write-default of the nested column {name:?}"
+            )));
+        }
+        DataType::FixedSizeBinary(_) if field.extension_type_name().is_none() => &DataType::Binary,
+        other => other,
+    };
+    let texts = Arc::new(StringViewArray::from_iter_values([text]));
+    let value = TextConverter::new(&Session::new("", ""), data_type)?.convert_column(texts)?;
+    let indices = UInt32Array::from_value(0, row_count);
+    take(&conform_array(&value, field)?, &indices, None).map_err(report_encoding_error)
+}
+
+/// Sets the clauses of `layout`, whose input columns are `fields`, and returns the types that the query's columns must have.
 pub(crate) fn map_columns(
     layout: &mut FileLayout,
+    fields: &Fields,
     write: &Write,
     dialect: Dialect,
 ) -> Result<SchemaRef> {
-    let fields = parse_fields(&layout.schema)?;
-    let identities = [DataType::Utf8View, DataType::Int64, DataType::Int32]
-        .map(|it| Arc::new(Field::new("", it, true)));
+    let leading_fields: [_; LEADING_COLUMN_COUNT] =
+        [DataType::Utf8View, DataType::Int64, DataType::Int32]
+            .map(|it| Arc::new(Field::new("", it, true)));
     let value_count = if write.columns.is_empty() { fields.len() } else { write.columns.len() };
     let insertion = [SqlClause::Insert { columns: write.columns.clone(), value_count }];
     let (mut inputs, clauses) = match &write.action {
         WriteAction::ChangeRows { command, clauses } => {
             layout.row_changes =
                 Some(RowChanges { is_merge: *command == "MERGE", read_snapshot_id: None });
-            (identities[..LEADING_COLUMN_COUNT].to_vec(), &clauses[..])
+            (leading_fields.to_vec(), &clauses[..])
         }
         _ => (Vec::new(), &insertion[..]),
     };
@@ -45,7 +102,7 @@ pub(crate) fn map_columns(
                 ));
             }
             SqlClause::Update(columns) | SqlClause::Insert { columns, .. } => {
-                Some(find_columns(&fields, columns, dialect)?)
+                Some(find_columns(fields, columns, dialect)?)
             }
         };
         let assign_inputs = |indices: Vec<usize>| {
@@ -71,7 +128,7 @@ pub(crate) fn map_columns(
             .zip(first_old_value..)
             .for_each(|(source, index)| _ = source.get_or_insert(index));
         if inputs.len() == first_old_value {
-            inputs.extend(fields.iter().chain(&identities[..2]).cloned());
+            inputs.extend(fields.iter().cloned());
         }
     }
     Ok(Arc::new(Schema::new(inputs)))

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, UInt32Array, new_null_array};
+use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::{filter_record_batch, take_record_batch};
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::execution::memory_pool::MemoryReservation;
@@ -19,6 +19,7 @@ use shoal_storage::Storage;
 use tokio::runtime::Handle;
 use uuid::Uuid;
 
+use crate::columns::create_default_column;
 use crate::partitions::{Partitioner, get_constant};
 use crate::report_encoding_error;
 use crate::row_changes::{FILE_PATH_FIELD_ID, RemovedRows, create_delete_batches};
@@ -54,7 +55,7 @@ impl RowShaper {
     }
 }
 
-/// `sources` has the index in `batch` of each column of `schema`, or `None` for NULL.
+/// `sources` has the index in `batch` of each column of `schema`, or `None` for its default.
 pub(crate) fn shape_columns(
     batch: &RecordBatch,
     sources: &[Option<usize>],
@@ -63,7 +64,7 @@ pub(crate) fn shape_columns(
     let columns = schema.fields().iter().zip(sources).map(|(field, &source)| {
         let column = match source {
             Some(source) => conform_array(batch.column(source), field)?,
-            None => new_null_array(field.data_type(), batch.num_rows()),
+            None => create_default_column(field, batch.num_rows())?,
         };
         if !field.is_nullable() && column.logical_null_count() > 0 {
             let message =

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{Fields, SchemaRef};
+use arrow::datatypes::{Fields, Schema, SchemaRef};
 use chrono::Utc;
 use futures::future::BoxFuture;
 use serde_json::{Value, json};
@@ -16,10 +16,12 @@ use shoal_core::{
 };
 use shoal_ledger::WriteMarker;
 use shoal_planner::{PlanRef, WriteOperator, WritePhase};
-use shoal_sql::{Dialect, OnConflict, Session, TableDefinition, Write, WriteAction};
+use shoal_sql::{
+    COLUMN_RULES_PROPERTY, Dialect, OnConflict, Session, TableDefinition, Write, WriteAction,
+};
 use uuid::Uuid;
 
-use crate::columns::{find_columns, map_columns};
+use crate::columns::{describe_input_columns, find_columns, format_column_rules, map_columns};
 use crate::data_files::RowShaper;
 use crate::schemas::{SchemaBuilder, parse_fields};
 use crate::{
@@ -41,6 +43,11 @@ pub struct PreparedWrite {
 }
 
 impl PreparedWrite {
+    /// Returns the qualified namespace of its target.
+    pub fn get_namespace(&self) -> &str {
+        &self.plan.namespace
+    }
+
     /// Returns the namespace and the name of its target, and the new ones of a rename.
     pub fn list_changed_names(&self) -> impl Iterator<Item = (&String, &String)> {
         let new_name = match &self.plan.change {
@@ -207,6 +214,7 @@ impl Writer {
         let target = Target { write, namespace, name, existing, plan_id };
         let Target { namespace, existing, .. } = &target;
         let (mut layout, mut input_columns, mut has_rows) = (None, None, false);
+        let (dialect, mut table_fields) = (session.get_dialect(), None);
         let change = match &write.action {
             WriteAction::CreateTable { on_conflict: OnConflict::Skip, .. }
             | WriteAction::CreateView { on_conflict: OnConflict::Skip, .. }
@@ -226,13 +234,19 @@ impl Writer {
                     Some(_) => plan_replacement(&target, &columns, definition)?,
                     None => self.plan_creation(&target, &columns, definition, *on_conflict).await?,
                 };
+                let properties =
+                    create_properties(&Value::Null, &new_layout.schema, &columns, definition);
+                table_fields = Some(describe_input_columns(&new_layout, &properties, dialect)?);
                 (layout, has_rows) = (Some(new_layout), definition.has_rows);
                 change
             }
             WriteAction::Insert | WriteAction::Truncate | WriteAction::ChangeRows { .. } => {
                 let table = target.get_writable_table()?;
                 let mut current = target.create_current_layout(&table.metadata)?;
-                input_columns = Some(map_columns(&mut current, write, session.get_dialect())?);
+                let fields =
+                    describe_input_columns(&current, &table.metadata["properties"], dialect)?;
+                input_columns = Some(map_columns(&mut current, &fields, write, dialect)?);
+                table_fields = Some(fields);
                 (layout, has_rows) =
                     (Some(current), !matches!(write.action, WriteAction::Truncate));
                 let expected_fields =
@@ -301,7 +315,8 @@ impl Writer {
                 Change::DropNamespace
             }
         };
-        let table_columns = layout.as_ref().map(RowShaper::new).transpose()?.map(|it| it.schema);
+        layout.as_ref().map(RowShaper::new).transpose()?;
+        let table_columns = table_fields.map(|fields| Arc::new(Schema::new(fields)));
         let target_columns = input_columns.or(table_columns.clone()).filter(|_| has_rows);
         let Target { namespace, name, .. } = target;
         Ok(PreparedWrite {
@@ -318,7 +333,7 @@ impl Writer {
         })
     }
 
-    /// A name without a namespace is created in the first one of the search path, and found in any.
+    /// A name without a namespace is created in the first one of the search path that exists, and found in any.
     async fn resolve_target(
         &self,
         session: &Session,
@@ -340,7 +355,9 @@ impl Writer {
         search_path.retain(|it| is_valid_name(it) && !is_system_namespace(it));
         let search_path = search_path.iter().map(|it| session.qualify_namespace(it)).collect();
         let mut namespaces = namespace.map_or(search_path, |it| vec![it]);
-        namespaces.truncate(if is_creation { 1 } else { usize::MAX });
+        if is_creation && namespaces.len() > 1 {
+            namespaces = vec![self.find_creation_namespace(session, namespaces, &name).await?];
+        }
         for namespace in &namespaces {
             if namespaces.len() > 1
                 && !grants.can_read_table(namespace, &name)
@@ -377,6 +394,34 @@ impl Writer {
         Ok((namespace, name, None))
     }
 
+    /// Returns the first of `namespaces` that exists for the user, or else the first of all.
+    async fn find_creation_namespace(
+        &self,
+        session: &Session,
+        mut namespaces: Vec<String>,
+        name: &str,
+    ) -> Result<String> {
+        let grants = session.get_grants();
+        let is_visible = |namespace: &&String| {
+            grants.can_list_namespace(namespace)
+                || grants.check_write(namespace, Some(name)).is_ok()
+        };
+        for namespace in namespaces.iter().filter(is_visible) {
+            // `CREATE SCHEMA` leaves no trace in a directory, so there each schema that the path names exists.
+            let is_implicit = *namespace == session.qualify_namespace(session.get_user());
+            let exists = match is_implicit && self.committer.reads_directories(namespace) {
+                true => self.catalog.has_objects(namespace).await,
+                false => self.committer.has_namespace(namespace).await,
+            };
+            match exists {
+                Ok(true) => return Ok(namespace.clone()),
+                Ok(false) | Err(Error { kind: ErrorKind::PermissionDenied, .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(namespaces.swap_remove(0))
+    }
+
     async fn check_namespace(&self, namespace: &str) -> Result<()> {
         match self.committer.has_namespace(namespace).await? {
             true => Ok(()),
@@ -403,10 +448,10 @@ impl Writer {
             "default-spec-id": 0,
             "default-sort-order-id": 0,
             "sort-orders": [{"order-id": 0, "fields": []}],
-            "properties": create_properties(definition),
         });
         let (schema, last_column_id) = build_schema(&draft, columns, definition)?;
         let spec = build_spec(&draft, &schema, definition)?;
+        draft["properties"] = create_properties(&Value::Null, &schema, columns, definition);
         let last_partition_id = FIRST_PARTITION_FIELD_ID - 1 + definition.partitioning.len() as i64;
         (draft["last-column-id"], draft["last-partition-id"]) =
             (last_column_id.into(), last_partition_id.into());
@@ -440,8 +485,8 @@ fn plan_replacement(
     let (mut schema, last_column_id) = build_schema(metadata, columns, definition)?;
     let mut spec = build_spec(metadata, &schema, definition)?;
     let mut sort_order = json!({"order-id": 0, "fields": []});
-    let mut updates =
-        vec![json!({"action": "set-properties", "updates": create_properties(definition)})];
+    let properties = create_properties(&metadata["properties"], &schema, columns, definition);
+    let mut updates = vec![json!({"action": "set-properties", "updates": properties})];
     for (item, field, list, id_key, select_action) in [
         (&mut schema, "schema", "schemas", "schema-id", "set-current-schema"),
         (&mut spec, "spec", "partition-specs", "spec-id", "set-default-spec"),
@@ -533,8 +578,18 @@ fn build_spec(metadata: &Value, schema: &Value, definition: &TableDefinition) ->
     Ok(json!({"spec-id": 0, "fields": fields}))
 }
 
-fn create_properties(definition: &TableDefinition) -> Value {
+/// Returns the properties that a new definition sets. `previous` are those of the table that it replaces.
+fn create_properties(
+    previous: &Value,
+    schema: &Value,
+    columns: &Fields,
+    definition: &TableDefinition,
+) -> Value {
     let mut properties = json!({"write.parquet.compression-codec": "zstd"});
+    let no_rules = previous.get(COLUMN_RULES_PROPERTY).map(|_| "{}".to_owned());
+    if let Some(rules) = format_column_rules(schema, columns, definition).or(no_rules) {
+        properties[COLUMN_RULES_PROPERTY] = rules.into();
+    }
     if let Some(comment) = &definition.comment {
         properties["comment"] = comment.as_str().into();
     }

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use shoal_catalog::parse_primitive_type;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_functions::decimals::{NUMERIC, export_field, export_values};
-use shoal_sql::convert_error;
+use shoal_sql::{WRITE_DEFAULT_KEY, convert_error};
 
 use crate::{create_unsupported_error, list_items};
 
@@ -108,14 +108,26 @@ fn name_primitive_type(field: &Field) -> Option<String> {
 /// Returns the fields of the Iceberg struct or schema `parent`, as files store them.
 pub(crate) fn parse_fields(parent: &Value) -> Result<Fields> {
     let parse = |it: &Value| {
-        parse_field(
-            it["name"].as_str().unwrap_or_default(),
-            &it["id"],
-            &it["type"],
-            &it["required"],
-        )
+        let name = it["name"].as_str().unwrap_or_default();
+        let mut field = parse_field(name, &it["id"], &it["type"], &it["required"])?;
+        if let Some(text) = format_write_default(it) {
+            field.metadata_mut().insert(WRITE_DEFAULT_KEY.to_owned(), text);
+        }
+        Ok(field)
     };
     list_items(&parent["fields"]).iter().map(parse).collect()
+}
+
+/// Iceberg's JSON of a primitive value is also its SQL literal, except that bytes lack a prefix.
+fn format_write_default(field: &Value) -> Option<String> {
+    let is_binary =
+        field["type"].as_str().is_some_and(|it| it == "binary" || it.starts_with("fixed"));
+    match &field["write-default"] {
+        Value::Null => None,
+        Value::String(digits) if is_binary => Some(format!("\\x{digits}")),
+        Value::String(text) => Some(text.clone()),
+        other => Some(other.to_string()),
+    }
 }
 
 fn parse_field(name: &str, id: &Value, json: &Value, is_required: &Value) -> Result<Field> {
@@ -144,7 +156,7 @@ fn parse_field(name: &str, id: &Value, json: &Value, is_required: &Value) -> Res
     Ok(Field::new(name, data_type, *is_required != true).with_metadata(metadata))
 }
 
-/// Gives `array` the type of `field`, matching nested fields by position.
+/// Gives `array` the type of `field`, matching nested fields by name, or by position if a name is missing.
 pub(crate) fn conform_array(array: &ArrayRef, field: &Field) -> Result<ArrayRef> {
     // Arrow refuses a NULL in a required child, unless its parent is NULL too.
     let report_null = |_| {
@@ -155,12 +167,13 @@ pub(crate) fn conform_array(array: &ArrayRef, field: &Field) -> Result<ArrayRef>
         (source, target) if source == target => array.clone(),
         (DataType::Null, target) => new_null_array(target, array.len()),
         (DataType::Struct(source), DataType::Struct(fields)) if source.len() == fields.len() => {
-            let children = array
-                .as_struct()
-                .columns()
-                .iter()
-                .zip(fields)
-                .map(|(it, field)| conform_array(it, field));
+            let has_other_order =
+                !source.iter().map(|it| it.name()).eq(fields.iter().map(|it| it.name()))
+                    && fields.iter().all(|it| source.find(it.name()).is_some());
+            let children = fields.iter().enumerate().map(|(index, field)| {
+                let named = source.find(field.name()).filter(|_| has_other_order);
+                conform_array(array.as_struct().column(named.map_or(index, |it| it.0)), field)
+            });
             Arc::new(
                 StructArray::try_new(
                     fields.clone(),

@@ -15,6 +15,7 @@ use super::digits::Digits;
 use super::rows::{FixedOutput, Output};
 use super::value::{BigDecimal, Decimal};
 use super::{NUMERIC, contains_numeric};
+use crate::Kernel;
 use crate::error::wrap_error;
 
 /// The metadata key of a result column of [`NUMERIC`] values. Its value is the scale of the
@@ -25,6 +26,27 @@ pub const DEFAULT_ARROW_SCALE: u8 = 20;
 
 /// A value that is rounded for an Arrow client must keep this many.
 const MIN_SIGNIFICANT_DIGITS: i32 = 9;
+
+/// `(numeric, literal column name) -> numeric`: fails if [`DEFAULT_ARROW_SCALE`] would round the value.
+pub const CHECK_SCALE: Kernel = Kernel::new("pg.check_scale", |arguments| {
+    let values = arguments.get_array(0)?;
+    let mut is_exact = true;
+    for bits in values.as_primitive::<Decimal256Type>().iter().flatten() {
+        visit_digits(bits, |digits, scale| {
+            let excess_count = (scale - i16::from(DEFAULT_ARROW_SCALE)).max(0) as usize;
+            is_exact &= digits.bytes().rev().take(excess_count).all(|digit| digit == b'0');
+        });
+    }
+    if is_exact {
+        return Ok(values);
+    }
+    let message = format!(
+        "a value of column {:?} has over {DEFAULT_ARROW_SCALE} decimal places, the most that Iceberg \
+         stores for a numeric without a precision; round the value, or declare numeric(p, s)",
+        arguments.get_literal(1)
+    );
+    Err(wrap_error(ErrorKind::NumericOverflow, message))
+});
 
 /// Calls `visit` with the unscaled value of `bits` in decimal digits, and with its scale.
 pub fn visit_digits(bits: i256, visit: impl FnOnce(&str, i16)) {

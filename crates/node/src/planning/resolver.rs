@@ -226,7 +226,7 @@ impl<'a> SnapshotRecorder<'a> {
             table = table.with_row_identities().ok_or_else(report_other_kind)?.into();
         }
         if let Some(snapshot_id) = table.get_snapshot_id() {
-            if has_row_identities {
+            if has_row_identities && name.version == TableVersion::Current {
                 self.changed_snapshots.lock().insert(name.to_string(), snapshot_id.to_string());
             }
             // If a query reads several versions of a table, its status shows the current one.

@@ -79,7 +79,9 @@ pub(super) fn find_temporary_columns(
     write: &Write,
 ) -> Result<Option<SchemaRef>> {
     let objects = session.get_temporary_objects()?;
-    let WriteAction::Insert = write.action else { return Ok(None) };
+    let (WriteAction::Insert | WriteAction::ChangeRows { .. }) = write.action else {
+        return Ok(None);
+    };
     objects.check_write(name, write)?;
     Ok(Some(shape_insertion(session, name, write)?.get_target_columns()))
 }

@@ -112,15 +112,10 @@ impl QueryPlanner {
         self.check_policy_sources(session, &policy_tables, &prepared).await?;
         let rows = match &prepared.target_columns {
             Some(columns) => {
-                self.sql
-                    .plan(
-                        session,
-                        &query.with_target_columns(Some(columns.clone())),
-                        parameters,
-                        tables,
-                    )
-                    .await?
-                    .plan
+                let query = query
+                    .with_target_columns(Some(columns.clone()))
+                    .with_target_namespace(prepared.get_namespace());
+                self.sql.plan(session, &query, parameters, tables).await?.plan
             }
             None => Arc::new(EmptyExec::new(Arc::new(Schema::empty()))),
         };

@@ -12,6 +12,7 @@ mod expression;
 mod from;
 mod grouping;
 mod grouping_sets;
+mod insertions;
 mod joins;
 mod keys;
 mod ordering;
@@ -20,6 +21,7 @@ mod policy_errors;
 mod query;
 mod recursion;
 mod resolution;
+mod row_changes;
 mod scope;
 mod select;
 mod set_operations;
@@ -35,7 +37,7 @@ use std::mem;
 
 use datafusion::common::{DataFusionError, Result};
 use datafusion::logical_expr::{LogicalPlan, MaterializedCteId};
-
+use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind};
 use shoal_functions::error::wrap_error;
@@ -72,8 +74,6 @@ pub(crate) struct Binder<'a> {
     /// The arguments of the function whose SQL definition is being bound.
     template_arguments: Option<Vec<Bound>>,
     environment: Environment,
-    /// The columns that the next `VALUES` list is written to.
-    values_targets: Option<arrow::datatypes::Fields>,
 }
 
 impl<'a> Binder<'a> {
@@ -92,7 +92,6 @@ impl<'a> Binder<'a> {
             pending_operands: PendingOperands::default(),
             template_arguments: None,
             environment: Environment::default(),
-            values_targets: None,
         }
     }
 
@@ -100,55 +99,34 @@ impl<'a> Binder<'a> {
     pub(crate) fn bind_statement(&mut self, query: &Query) -> Result<BoundQuery> {
         self.typer.statement_dialect = query.get_dialect();
         self.typer.set_dialect(query.get_dialect())?;
-        let (tree, targets) =
-            (&query.parsed.tree, query.target_columns.as_ref().map(|it| it.fields()));
-        if tree.with.is_none()
-            && matches!(*tree.body, datafusion::sql::sqlparser::ast::SetExpr::Values(_))
-        {
-            self.values_targets = targets.cloned();
-        }
-        let is_written = query.get_write().is_some();
-        let has_column_list = query.get_write().is_some_and(|it| !it.columns.is_empty());
-        let mut query = if targets.is_some() {
-            self.bind_written_query(tree)?
-        } else {
-            self.bind_result_query(tree)?
+        let (tree, write) = (&query.parsed.tree, query.get_write());
+        let BoundQuery { plan, columns } = match write.zip(query.target_columns.as_ref()) {
+            Some((write, targets)) if write.changes_rows() => {
+                self.bind_row_changes(tree, targets.fields())?
+            }
+            Some((write, targets)) => {
+                self.bind_insertion(tree, targets.fields(), !write.columns.is_empty())?
+            }
+            None => self.bind_result(tree, write.is_some())?,
         };
+        let plan = self.typer.use_fixed_columns(plan)?;
+        Ok(BoundQuery { plan: project_volatile_calls(plan, "volatile")?, columns })
+    }
+
+    /// Gives the columns of `tree` the types of a client's result, or of a new table if `is_written`.
+    fn bind_result(&mut self, tree: &ast::Query, is_written: bool) -> Result<BoundQuery> {
+        let mut query = self.bind_result_query(tree)?;
         for (index, column) in
             query.columns.iter_mut().enumerate().filter(|it| it.1.name.is_empty())
         {
             column.name = format!("_col{index}");
         }
-        let values = query.list_values();
-        let values = match targets {
-            // PostgreSQL leaves the last columns NULL, and Trino does not.
-            Some(targets)
-                if values.len() > targets.len()
-                    || values.len() < targets.len()
-                        && (has_column_list || self.typer.dialect == Dialect::Trino) =>
-            {
-                let message =
-                    format!("INSERT has {} values for {} columns", values.len(), targets.len());
-                return Err(wrap_error(ErrorKind::Syntax, message));
-            }
-            Some(targets) => values
-                .into_iter()
-                .zip(targets)
-                .map(|(it, target)| self.typer.bind_assignment(it, target))
-                .try_collect()?,
-            None => {
-                let convert = |value| match is_written {
-                    true => self
-                        .typer
-                        .convert_result_column(self.typer.convert_written_time(value, None)?),
-                    false => self.typer.convert_result_column(value),
-                };
-                values.into_iter().map(convert).try_collect()?
-            }
+        let convert = |value| match is_written {
+            true => self.typer.convert_result_column(self.typer.convert_written_time(value)?),
+            false => self.typer.convert_result_column(value),
         };
-        let BoundQuery { plan, columns } = self.project_query(query, values)?;
-        let plan = self.typer.use_fixed_columns(plan)?;
-        Ok(BoundQuery { plan: project_volatile_calls(plan, "volatile")?, columns })
+        let values = query.list_values().into_iter().map(convert).try_collect()?;
+        self.project_query(query, values)
     }
 
     /// Calls `bind` for another text, which sees no enclosing query.

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::mem;
 use std::sync::Arc;
 
-use arrow::datatypes::Field;
+use arrow::datatypes::{Field, FieldRef};
 use datafusion::common::{DFSchema, Result, ScalarValue, TableReference};
 use datafusion::functions_aggregate::expr_fn::array_agg;
 use datafusion::logical_expr::{
@@ -68,9 +68,26 @@ impl Binder<'_> {
         self.bind_query_for(query, Consumer::Client)
     }
 
-    /// The types of literals and parameters stay unknown, for the written columns to decide.
-    pub(super) fn bind_written_query(&mut self, query: &ast::Query) -> Result<BoundQuery> {
-        self.bind_query_for(query, Consumer::SetOperation)
+    /// The types of literals and parameters stay unknown, for the columns `targets` to decide.
+    pub(super) fn bind_written_query(
+        &mut self,
+        query: &ast::Query,
+        targets: &[FieldRef],
+    ) -> Result<BoundQuery> {
+        // The rows of a `VALUES` list that is sorted or limited have types of their own.
+        let has_clauses =
+            query.order_by.is_some() || query.limit_clause.is_some() || query.fetch.is_some();
+        refuse_foreign_clauses(query)?;
+        let with = query.with.as_ref();
+        match &*query.body {
+            SetExpr::Values(values) if !has_clauses => {
+                self.bind_with(with, |binder| binder.bind_values(values, targets))
+            }
+            SetExpr::Query(inner) if !has_clauses => {
+                self.bind_with(with, |binder| binder.bind_written_query(inner, targets))
+            }
+            _ => self.bind_query_for(query, Consumer::SetOperation),
+        }
     }
 
     pub(super) fn bind_query(&mut self, query: &ast::Query) -> Result<BoundQuery> {
@@ -98,13 +115,7 @@ impl Binder<'_> {
 
     fn bind_query_for(&mut self, query: &ast::Query, consumer: Consumer) -> Result<BoundQuery> {
         check_deadline()?;
-        if query.for_clause.is_some()
-            || query.settings.is_some()
-            || query.format_clause.is_some()
-            || !query.pipe_operators.is_empty()
-        {
-            return Err(create_unsupported_error("FOR, SETTINGS, FORMAT or |> after a query"));
-        }
+        refuse_foreign_clauses(query)?;
         self.bind_with(query.with.as_ref(), |binder| {
             let sorted = match &*query.body {
                 SetExpr::Select(select) => {
@@ -125,7 +136,7 @@ impl Binder<'_> {
         grow_stack(|| match body {
             SetExpr::Select(select) => self.bind_select(select, None, consumer)?.into_query(),
             SetExpr::Query(query) => self.bind_query_for(query, consumer),
-            SetExpr::Values(values) => self.bind_values(values),
+            SetExpr::Values(values) => self.bind_values(values, &[]),
             SetExpr::SetOperation { left, op, set_quantifier, right } => {
                 let left = self.bind_body(left, Consumer::SetOperation)?;
                 let right = self.bind_body(right, Consumer::SetOperation)?;
@@ -145,11 +156,15 @@ impl Binder<'_> {
         })
     }
 
-    fn bind_values(&mut self, values: &ast::Values) -> Result<BoundQuery> {
-        let targets = self.values_targets.take().unwrap_or_default();
+    /// `targets` are the columns that the list is written to, if any.
+    fn bind_values(&mut self, values: &ast::Values, targets: &[FieldRef]) -> Result<BoundQuery> {
         let rows: Vec<Vec<Bound>> = self.run_in_scope(Clause::Constant, |binder| {
+            let mut bind_cell = |(index, expr)| match targets.get::<usize>(index) {
+                Some(target) => binder.bind_written_expr(expr, target),
+                None => binder.bind_expr(expr),
+            };
             let rows = values.rows.iter();
-            rows.map(|row| row.content.iter().map(|it| binder.bind_expr(it)).collect())
+            rows.map(|row| row.content.iter().enumerate().map(&mut bind_cell).collect())
                 .collect::<Result<_>>()
         })?;
         let Ok(width @ 1..) = rows.iter().map(Vec::len).all_equal_value() else {
@@ -161,10 +176,7 @@ impl Binder<'_> {
         for position in 1..=width {
             let mut cells = rows.iter_mut().filter_map(Iterator::next).collect_vec();
             if let Some(target) = targets.get(position - 1) {
-                cells = cells
-                    .into_iter()
-                    .map(|it| self.typer.bind_assignment(it, target))
-                    .try_collect()?;
+                cells = self.typer.convert_written_cells(cells, target)?;
             }
             let sql_type = self.typer.find_column_type(&cells.iter().collect_vec(), "VALUES")?;
             let mut is_nullable = false;
@@ -218,4 +230,15 @@ impl Binder<'_> {
         });
         Ok(BoundQuery { plan: create_projection(input, exprs.collect())?, columns })
     }
+}
+
+fn refuse_foreign_clauses(query: &ast::Query) -> Result<()> {
+    if query.for_clause.is_some()
+        || query.settings.is_some()
+        || query.format_clause.is_some()
+        || !query.pipe_operators.is_empty()
+    {
+        return Err(create_unsupported_error("FOR, SETTINGS, FORMAT or |> after a query"));
+    }
+    Ok(())
 }

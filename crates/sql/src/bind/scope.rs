@@ -73,6 +73,10 @@ pub(super) enum Clause {
     Having,
     Qualify,
     OrderBy,
+    /// The condition of a clause of `MERGE`.
+    When,
+    /// A value that `UPDATE` or `MERGE` writes.
+    Assignment,
 }
 
 impl Clause {
@@ -86,6 +90,8 @@ impl Clause {
             Self::Having => "HAVING",
             Self::Qualify => "QUALIFY",
             Self::OrderBy => "ORDER BY",
+            Self::When => "a WHEN condition of MERGE",
+            Self::Assignment => "a value of UPDATE or MERGE",
         }
     }
 }

@@ -42,7 +42,10 @@ impl Binder<'_> {
         Ok(relation)
     }
 
-    fn bind_catalog_relation(&mut self, reference: &TableReference) -> Result<BoundQuery> {
+    pub(super) fn bind_catalog_relation(
+        &mut self,
+        reference: &TableReference,
+    ) -> Result<BoundQuery> {
         let sources = self.sources;
         if let Some(view) = sources.views.get(reference) {
             return self.bind_view(view);

@@ -7,7 +7,8 @@ use itertools::Itertools;
 use regex_automata::meta::Regex;
 use shoal_core::{Error, ErrorKind, Result};
 
-use super::{DIALECT, TextCursor, tokenize};
+use super::lexers::{remove_white_space, run_tokenizer};
+use super::{DIALECT, TextCursor};
 
 /// The length of `\xC3` and of `\303`.
 const BYTE_ESCAPE_LENGTH: usize = 4;
@@ -22,7 +23,7 @@ static BYTE_ESCAPES: LazyLock<Regex> = LazyLock::new(|| {
 pub(super) fn tokenize_with_escapes(sql: &str) -> Result<Vec<TokenWithSpan>> {
     // An octal escape is also valid as the start of a code point in `U&'…'`.
     let masked = replace_byte_escapes(sql, |it| Ok(r"\100".repeat(it.len() / BYTE_ESCAPE_LENGTH)))?;
-    let mut tokens = tokenize(&DIALECT, &masked)?;
+    let mut tokens = remove_white_space(run_tokenizer(&DIALECT, &masked)?);
     let is_masked = masked != sql;
     let mut cursor = TextCursor { rest: sql, location: Location::new(1, 1) };
     for token in &mut tokens {
@@ -41,7 +42,7 @@ pub(super) fn tokenize_with_escapes(sql: &str) -> Result<Vec<TokenWithSpan>> {
             true => source.to_owned(),
             false => continue,
         };
-        token.token = tokenize(&DIALECT, &source)?.swap_remove(0).token;
+        token.token = run_tokenizer(&DIALECT, &source)?.swap_remove(0).token;
     }
     Ok(tokens)
 }

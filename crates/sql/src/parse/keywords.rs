@@ -122,13 +122,14 @@ pub(super) fn is_table_query(tokens: &[TokenWithSpan], index: usize) -> bool {
     use Keyword::*;
     let mut preceding = tokens[..index].iter().rev().map(|it| &it.token);
     let previous = preceding.find(|it| !matches!(get_keyword(it), ALL | DISTINCT));
-    let starts_query = previous.is_none_or(|it| {
-        matches!(it, Token::LParen | Token::RParen)
-            || matches!(
-                get_keyword(it),
-                ANALYZE | EXCEPT | EXPLAIN | FOR | INTERSECT | UNION | VERBOSE
-            )
-    });
+    let starts_query = ends_with_insert_target(&tokens[..index])
+        || previous.is_none_or(|it| {
+            matches!(it, Token::LParen | Token::RParen)
+                || matches!(
+                    get_keyword(it),
+                    ANALYZE | EXCEPT | EXPLAIN | FOR | INTERSECT | UNION | VERBOSE
+                )
+        });
     let mut following = tokens[index + 1..].iter().map(|it| &it.token);
     while starts_query && let Some(Token::Word(name)) = following.next() {
         let next = following.next().unwrap_or(&Token::EOF);
@@ -138,6 +139,24 @@ pub(super) fn is_table_query(tokens: &[TokenWithSpan], index: usize) -> bool {
         }
     }
     false
+}
+
+/// Returns whether `tokens` end with `INSERT INTO <table> [AS <alias>]`.
+fn ends_with_insert_target(tokens: &[TokenWithSpan]) -> bool {
+    let mut rest = match tokens {
+        [rest @ .., keyword, _] if get_keyword(&keyword.token) == Keyword::AS => rest,
+        _ => tokens,
+    };
+    // A name has up to three parts.
+    for _ in 0..2 {
+        if let [head @ .., period, _] = rest
+            && *period == Token::Period
+        {
+            rest = head;
+        }
+    }
+    matches!(rest, [.., verb, into, _]
+        if [verb, into].map(|it| get_keyword(&it.token)) == [Keyword::INSERT, Keyword::INTO])
 }
 
 /// Returns whether PostgreSQL accepts `token` after the alias of a `FROM` item.

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
+use std::ptr;
 
 use datafusion::common::TableReference;
 use datafusion::sql::sqlparser::ast::{self, Select, TableFactor, Visitor};
@@ -10,7 +11,8 @@ use shoal_traversal::Visit;
 
 use super::commands::create_read_only_error;
 use super::{
-    break_on_error, create_unsupported_error, fold_identifier, fold_object_name, time_travel,
+    ROW_IDENTITY_SUFFIX, break_on_error, create_unsupported_error, find_changed_table,
+    fold_identifier, fold_object_name, time_travel,
 };
 
 /// The namespace of `query_result`, whose argument is that table's version.
@@ -26,6 +28,8 @@ pub(crate) struct TableMention {
     pub(crate) namespace: Option<String>,
     pub(crate) name: String,
     pub(crate) version: Option<VersionClause>,
+    /// Whether the statement changes its rows.
+    pub(crate) is_target: bool,
 }
 
 impl TableMention {
@@ -49,6 +53,25 @@ pub(crate) enum VersionClause {
 pub(crate) fn collect_mentions(tree: &ast::Query) -> Result<Vec<TableMention>> {
     let mut collector = MentionCollector::default();
     tree.visit(&mut collector).break_value().map_or(Ok(collector.mentions), Err)
+}
+
+/// Like [`collect_mentions`], for a `DELETE`, an `UPDATE` or a `MERGE`.
+pub(super) fn collect_row_change_mentions(tree: &ast::Query) -> Result<Vec<TableMention>> {
+    let mut collector =
+        MentionCollector { target: find_changed_table(&tree.body), ..MentionCollector::default() };
+    tree.visit(&mut collector).break_value().map_or(Ok(collector.mentions), Err)
+}
+
+/// Returns the mention that selects the rows of the changed table `factor` with their identities.
+pub(crate) fn parse_target_mention(factor: &TableFactor) -> Result<TableMention> {
+    let table = parse_table_mention(factor)?.ok_or_else(|| Error::internal("no target table"))?;
+    Ok(TableMention {
+        // No table's name has a slash.
+        reference: TableReference::bare(format!("{}/TARGET", table.reference.to_quoted_string())),
+        name: format!("{}{ROW_IDENTITY_SUFFIX}", table.name),
+        is_target: true,
+        ..table
+    })
 }
 
 /// Parses `[[<database>.]<namespace>.]<table>` and its version. Returns `None` for any other `factor`.
@@ -94,7 +117,7 @@ pub(crate) fn parse_table_mention(factor: &TableFactor) -> Result<Option<TableMe
         reference =
             TableReference::bare(format!("{}/{kind}/{operand}", reference.to_quoted_string()));
     }
-    Ok(Some(TableMention { reference, database, namespace, name, version }))
+    Ok(Some(TableMention { reference, database, namespace, name, version, is_target: false }))
 }
 
 fn mention_saved_result(arguments: &[ast::FunctionArg]) -> Option<TableMention> {
@@ -112,11 +135,14 @@ fn mention_saved_result(arguments: &[ast::FunctionArg]) -> Option<TableMention> 
         namespace: Some(SAVED_RESULT_NAMESPACE.to_owned()),
         name: SAVED_RESULT_FUNCTION.to_owned(),
         version: Some(VersionClause::Snapshot(text)),
+        is_target: false,
     })
 }
 
 #[derive(Default)]
-struct MentionCollector {
+struct MentionCollector<'a> {
+    /// The table that the outermost query's body changes.
+    target: Option<&'a TableFactor>,
     /// One for each enclosing query.
     scopes: Vec<CteScope>,
     mentions: Vec<TableMention>,
@@ -129,8 +155,11 @@ struct CteScope {
     pending_names: VecDeque<String>,
 }
 
-impl MentionCollector {
+impl MentionCollector<'_> {
     fn visit_factor(&mut self, factor: &TableFactor) -> Result<()> {
+        if self.target.is_some_and(|target| ptr::eq(target, factor)) {
+            return parse_target_mention(factor).map(|mention| self.mentions.push(mention));
+        }
         let Some(mention) = parse_table_mention(factor)? else {
             return check_table_function(factor);
         };
@@ -156,7 +185,7 @@ fn check_table_function(factor: &TableFactor) -> Result<()> {
     Ok(())
 }
 
-impl Visitor for MentionCollector {
+impl Visitor for MentionCollector<'_> {
     type Break = Error;
 
     fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<Error> {
@@ -192,6 +221,9 @@ impl Visitor for MentionCollector {
     }
 
     fn pre_visit_statement(&mut self, _: &ast::Statement) -> ControlFlow<Error> {
+        if self.target.is_some() && self.scopes.len() == 1 {
+            return ControlFlow::Continue(());
+        }
         ControlFlow::Break(create_read_only_error("a data-modifying statement in WITH"))
     }
 

@@ -12,6 +12,7 @@ mod expansion;
 mod fixed_text;
 mod grammar;
 mod keywords;
+mod lexers;
 mod limits;
 mod listings;
 mod long_lists;
@@ -36,18 +37,18 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, Ident};
-use datafusion::sql::sqlparser::dialect::{self as grammars, GenericDialect};
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 use shoal_core::{Error, ErrorKind, Result};
 
 pub use self::column_names::get_item_name;
 pub use self::commands::quote_identifier;
+use self::lexers::tokenize;
 pub use self::limits::{MAX_NESTING_DEPTH, MAX_SQL_BYTES};
 pub(crate) use self::long_lists::get_packed_list;
 pub use self::mentions::SAVED_RESULT_NAMESPACE;
 pub(crate) use self::mentions::{
-    TableMention, VersionClause, collect_mentions, parse_table_mention,
+    TableMention, VersionClause, collect_mentions, parse_table_mention, parse_target_mention,
 };
 pub use self::policies::{
     check_policy_expression, may_filter_have_subquery, may_policy_read_column,
@@ -61,6 +62,7 @@ pub(crate) use self::tokens::{COLLATIONS, get_expanded_row, is_distinct_marker, 
 pub(crate) use self::trino::get_type_text;
 pub(crate) use self::views::{ViewQuery, parse_view_query};
 pub(crate) use self::windows::get_exclusion;
+pub(crate) use self::writes::find_changed_table;
 pub use self::writes::{
     COMMAND_METADATA_KEY, OnCommit, OnConflict, ROW_IDENTITY_COLUMNS, ROW_IDENTITY_SUFFIX,
     RowClause, TableDefinition, Write, WriteAction,
@@ -91,10 +93,7 @@ pub fn visit_statements(
     dialect: Dialect,
     mut visit: impl FnMut(Statement, &str) -> Result<()>,
 ) -> Result<()> {
-    let tokens = match dialect {
-        Dialect::Postgres => escapes::tokenize_with_escapes(sql)?,
-        Dialect::Trino | Dialect::Spark => tokenize(&GenericDialect, sql)?,
-    };
+    let tokens = tokenize(sql, dialect)?;
     let mut cursor = TextCursor { rest: sql, location: Location::new(1, 1) };
     for tokens in tokens.split(|token| token.token == Token::SemiColon) {
         let (Some(first), Some(last)) = (tokens.first(), tokens.last()) else { continue };
@@ -112,16 +111,6 @@ pub fn visit_statements(
         visit(statement, text)?;
     }
     Ok(())
-}
-
-/// Omits white space and comments.
-fn tokenize(dialect: &dyn grammars::Dialect, sql: &str) -> Result<Vec<TokenWithSpan>> {
-    limits::check_length(sql)?;
-    let mut tokens = Tokenizer::new(dialect, sql)
-        .tokenize_with_location()
-        .map_err(|error| convert_parser_error(error.into()))?;
-    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
-    Ok(tokens)
 }
 
 fn parse_with_stack(tokens: &[TokenWithSpan], text: &str, dialect: Dialect) -> Result<Statement> {
@@ -156,33 +145,55 @@ fn parse_statement(tokens: &[TokenWithSpan], text: &str, dialect: Dialect) -> Re
 }
 
 fn parse_tree(tokens: &[TokenWithSpan], dialect: Dialect) -> Result<ast::Statement> {
-    limits::check_bracket_depth(tokens)?;
-    parser_steps::run_with_step_limit(tokens.len(), || run_parser(tokens, dialect))
+    parse_tokens(tokens, dialect, |parser| parser.parse_statement().map_err(convert_parser_error))
 }
 
-fn run_parser(tokens: &[TokenWithSpan], dialect: Dialect) -> Result<ast::Statement> {
+/// Calls `parse`, which must consume all of `tokens`.
+fn parse_tokens<T>(
+    tokens: &[TokenWithSpan],
+    dialect: Dialect,
+    parse: impl FnOnce(&mut Parser<'static>) -> Result<T>,
+) -> Result<T> {
+    limits::check_bracket_depth(tokens)?;
+    parser_steps::run_with_step_limit(tokens.len(), || {
+        let mut parser = create_statement_parser(tokens, dialect)?;
+        let parsed = parse(&mut parser)?;
+        parser.expect_token(&Token::EOF).map_err(convert_parser_error)?;
+        Ok(parsed)
+    })
+}
+
+fn create_statement_parser(tokens: &[TokenWithSpan], dialect: Dialect) -> Result<Parser<'static>> {
     let tokens = match dialect {
         Dialect::Trino => tokens::rewrite_tokens(&trino::rewrite_tokens(tokens)?)?,
         Dialect::Postgres | Dialect::Spark => tokens::rewrite_tokens(tokens)?,
     };
     let tokens = windows::rewrite_exclusions(tokens);
     let tokens = subqueries::wrap_listed_subqueries(tokens);
-    let mut parser = create_parser(time_travel::rewrite_clauses(&tokens, dialect)?, dialect);
-    let statement = parser.parse_statement().map_err(convert_parser_error)?;
-    parser.expect_token(&Token::EOF).map_err(convert_parser_error)?;
-    Ok(statement)
+    Ok(create_parser(time_travel::rewrite_clauses(&tokens, dialect)?, dialect))
 }
 
 /// Parses the SQL definition of a function.
 pub(crate) fn parse_definition(body: &str, dialect: Dialect) -> Result<ast::Expr> {
     let parsed = match dialect {
-        Dialect::Trino => create_parser(tokenize(&GenericDialect, body)?, dialect).parse_expr(),
-        _ => Parser::new(&DIALECT).try_with_sql(body).and_then(|mut it| it.parse_expr()),
+        Dialect::Trino => create_parser(tokenize(body, dialect)?, dialect).parse_expr(),
+        Dialect::Postgres | Dialect::Spark => {
+            Parser::new(&DIALECT).try_with_sql(body).and_then(|mut it| it.parse_expr())
+        }
     };
     parsed.map_err(|error| Error::internal(format!("{body}: {error}")))
 }
 
-fn create_query(mut tree: Box<ast::Query>, text: &str, dialect: Dialect) -> Result<Query> {
+fn create_query(tree: Box<ast::Query>, text: &str, dialect: Dialect) -> Result<Query> {
+    create_query_with_write(tree, None, text, dialect)
+}
+
+fn create_query_with_write(
+    mut tree: Box<ast::Query>,
+    write: Option<Write>,
+    text: &str,
+    dialect: Dialect,
+) -> Result<Query> {
     let size = limits::check_tree(&mut tree)?;
     let stack_bytes = size.estimate_planner_stack_bytes();
     stacker::maybe_grow(stack_bytes, stack_bytes, || {
@@ -196,6 +207,9 @@ fn create_query(mut tree: Box<ast::Query>, text: &str, dialect: Dialect) -> Resu
         let is_catalog_query = catalog_queries::is_catalog_query(&tree, dialect);
         let tables = match is_catalog_query {
             true => catalog_queries::adapt_fixed_text(&mut tree).map(|()| Vec::new())?,
+            false if write.as_ref().is_some_and(Write::changes_rows) => {
+                mentions::collect_row_change_mentions(&tree)?
+            }
             false => collect_mentions(&tree)?,
         };
         let listed_catalog = match is_catalog_query {
@@ -212,7 +226,8 @@ fn create_query(mut tree: Box<ast::Query>, text: &str, dialect: Dialect) -> Resu
             has_repeated_parameter: size.has_repeated_parameter,
             stack_bytes,
         });
-        Ok(Query { parsed, write: None, target_columns: None, listed_catalog })
+        let write = write.map(Arc::new);
+        Ok(Query { parsed, write, target_columns: None, target_namespace: None, listed_catalog })
     })
 }
 

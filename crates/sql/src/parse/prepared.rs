@@ -1,6 +1,5 @@
 //! `PREPARE`, `EXECUTE` and `DESCRIBE INPUT | OUTPUT`, in both dialects.
 
-use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 use shoal_core::{Error, ErrorKind, Result};
 
@@ -68,7 +67,7 @@ pub(super) fn parse_prepared_command(
 ///
 /// An argument is the text of an expression, and so keeps its type as it does in Trino.
 pub fn substitute_parameters(sql: &str, arguments: &[String]) -> Result<String> {
-    let mut markers = tokenize(&GenericDialect, sql)?;
+    let mut markers = tokenize(sql, Dialect::Trino)?;
     markers.retain(|it| matches!(&it.token, Token::Placeholder(name) if name == "?"));
     if markers.len() != arguments.len() {
         let (expected, actual) = (markers.len(), arguments.len());
@@ -85,7 +84,7 @@ pub fn substitute_parameters(sql: &str, arguments: &[String]) -> Result<String> 
 }
 
 fn parse_immediate(sql: &str) -> Result<Statement> {
-    let tokens = tokenize(&GenericDialect, sql)?;
+    let tokens = tokenize(sql, Dialect::Trino)?;
     if tokens.is_empty()
         || is_prepared_command(&tokens)
         || tokens.iter().any(|it| it.token == Token::SemiColon)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::ast;
-use shoal_core::{Error, ErrorKind, QueryId, Result};
+use shoal_core::{Error, ErrorKind, QueryId, Result, split_namespace};
 
 use super::{TableMention, Write};
 use crate::dialects::Dialect;
@@ -248,6 +248,7 @@ pub struct Query {
     pub(crate) parsed: Arc<ParsedQuery>,
     pub(crate) write: Option<Arc<Write>>,
     pub(crate) target_columns: Option<SchemaRef>,
+    pub(crate) target_namespace: Option<String>,
     pub(crate) listed_catalog: Option<Arc<str>>,
 }
 
@@ -280,6 +281,12 @@ impl Query {
     /// Returns the query with its columns converted to the types of `columns`, as for storing them.
     pub fn with_target_columns(&self, target_columns: Option<SchemaRef>) -> Self {
         Self { target_columns, ..self.clone() }
+    }
+
+    /// Makes a statement that changes rows read its table from the qualified `namespace`, in which the
+    /// writer has found it, instead of searching the path again.
+    pub fn with_target_namespace(self, namespace: &str) -> Self {
+        Self { target_namespace: Some(split_namespace(namespace).1.to_owned()), ..self }
     }
 
     /// Returns the statement as the client wrote it.

@@ -246,7 +246,11 @@ fn ends_with_using_and_as(tokens: &[TokenWithSpan]) -> bool {
     let mut tokens = tokens.iter().rev().map(|it| &it.token);
     tokens.next().map(get_keyword) == Some(Keyword::AS)
         && tokens.next() == Some(&Token::RParen)
-        && tokens.find(|it| !matches!(it, Token::Word(_) | Token::Comma)) == Some(&Token::LParen)
+        && tokens
+            .by_ref()
+            .tuples()
+            .find(|it| !matches!(it, (Token::Word(_), Token::Comma)))
+            .is_some_and(|it| matches!(it, (Token::Word(_), Token::LParen)))
         && tokens.next().map(get_keyword) == Some(Keyword::USING)
 }
 

@@ -70,7 +70,7 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
 
 /// Puts each row of `VALUES 1, ROW(2)` in plain parentheses.
 fn wrap_values(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
-    use Keyword::{EXCEPT, FETCH, INTERSECT, LIMIT, OFFSET, ORDER, ROW, UNION, VALUES};
+    use Keyword::{EXCEPT, FETCH, INTERSECT, LIMIT, OFFSET, ORDER, ROW, UNION, VALUES, WHEN};
     let mut wrapped: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
     // The bracket depth of each open `VALUES`, and the index in `wrapped` of its current row.
     let (mut lists, mut depth) = (Vec::<(i32, usize)>::new(), 0);
@@ -78,7 +78,9 @@ fn wrap_values(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
     for current in tokens.iter().chain([&end]) {
         let keyword = get_keyword(&current.token);
         let ends_row = matches!(current.token, Token::Comma | Token::RParen | Token::EOF)
-            || matches!(keyword, EXCEPT | FETCH | INTERSECT | LIMIT | OFFSET | ORDER | UNION);
+            || matches!(keyword, EXCEPT | FETCH | INTERSECT | LIMIT | OFFSET | ORDER | UNION)
+            // The next clause of a `MERGE`.
+            || keyword == WHEN && lists.last().is_some_and(|it| is_one_group(&wrapped[it.1..]));
         if let Some((_, start)) = lists.pop_if(|it| ends_row && it.0 == depth) {
             let row = &wrapped[start..];
             if row.first().is_some_and(|it| get_keyword(&it.token) == ROW)

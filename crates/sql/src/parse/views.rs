@@ -5,15 +5,14 @@ use datafusion::sql::sqlparser::ast::{
     self, Cte, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, SetQuantifier,
     TableFactor,
 };
-use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
 
 use super::Query;
 use super::{
-    DIALECT, create_query, create_unsupported_error, fold_identifier, fold_object_name,
-    get_item_name, limits, parse_table_mention, parse_tree, tokenize,
+    create_query, create_unsupported_error, fold_identifier, fold_object_name, get_item_name,
+    limits, parse_table_mention, parse_tree, tokenize,
 };
 use crate::dialects::Dialect;
 
@@ -27,10 +26,7 @@ pub(crate) struct ViewQuery {
 }
 
 pub(crate) fn parse_view_query(sql: &str, dialect: Dialect) -> Result<ViewQuery> {
-    let mut tokens = match dialect {
-        Dialect::Postgres => tokenize(&DIALECT, sql)?,
-        Dialect::Trino | Dialect::Spark => tokenize(&GenericDialect, sql)?,
-    };
+    let mut tokens = tokenize(sql, dialect)?;
     dialect.translate_tokens(&mut tokens)?;
     tokens.pop_if(|last| last.token == Token::SemiColon);
     let stack_bytes = limits::estimate_parser_stack_bytes(&tokens)?;

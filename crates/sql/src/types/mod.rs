@@ -55,7 +55,7 @@ pub(crate) use self::rows::check_field_names;
 pub(crate) use self::signatures::{Resolution, are_partition_values};
 pub(crate) use self::sql_type::*;
 pub(crate) use self::try_cast::raise_deferred_errors;
-pub(crate) use self::type_names::get_element_name;
+pub(crate) use self::type_names::{MAX_TIME_PRECISION, get_element_name};
 pub(crate) use self::windows::{Frame, Window};
 use crate::Session;
 use crate::dialects::Dialect;

@@ -13,6 +13,7 @@ pub(crate) use shoal_functions::json::binary::JSONB;
 use shoal_functions::trino::types::TrinoType;
 
 use super::numeric::{DigitLimits, NUMERIC};
+use crate::ColumnRule;
 
 pub(crate) const TEXT: DataType = DataType::Utf8View;
 pub(crate) const JSON: DataType = DataType::LargeUtf8;
@@ -121,6 +122,8 @@ pub(crate) enum Modifier {
     None,
     /// `char(n)`. The value is stored without its padding.
     Padded(u64),
+    /// A table's `char(n)` column. Unlike `Padded`, it converts to text wherever no rule restores the padding.
+    PaddedColumn(u64),
     /// Text from the path of a Parquet directory. The values decide the type of such a column, so it
     /// converts implicitly: a new `month=01` must not make `month = 12` an error.
     PartitionValue,
@@ -170,6 +173,11 @@ impl SqlType {
             }
             (Kind::Text, Some(id)) if id.starts_with('-') => {
                 sql_type.with_modifier(Modifier::PartitionValue)
+            }
+            (Kind::Text, _)
+                if let Some(ColumnRule::CharLength(length)) = ColumnRule::from_field(field) =>
+            {
+                sql_type.with_modifier(Modifier::PaddedColumn(length))
             }
             _ => sql_type,
         }

@@ -18,7 +18,7 @@ use super::{
 
 const MAX_NAME_BYTES: u64 = 63;
 const MAX_NUMERIC_PRECISION: u64 = 1000;
-const MAX_TIME_PRECISION: u64 = 6;
+pub(crate) const MAX_TIME_PRECISION: u64 = 6;
 const MAX_BIT_COUNT: u64 = 64;
 
 impl Typer {
@@ -103,12 +103,7 @@ impl Typer {
             }
             &(Name::Time(Some(precision @ ..MAX_TIME_PRECISION), _)
             | Name::Timestamp(Some(precision @ ..MAX_TIME_PRECISION), _)) => {
-                let unit_micros = lit(10_i64.pow((MAX_TIME_PRECISION - precision) as u32));
-                call_kernel(
-                    datetime::ROUND_FRACTION,
-                    [value.expr, unit_micros],
-                    &value.sql_type.data_type,
-                )
+                round_fraction(value, precision)
             }
             Name::Numeric(digits) | Name::Decimal(digits) | Name::Dec(digits)
                 if let Some((precision, scale)) = get_precision_and_scale(digits)
@@ -191,6 +186,12 @@ impl Typer {
             _ => return Err(create_error()),
         })
     }
+}
+
+/// Rounds a time or a timestamp to `precision` fractional digits.
+pub(super) fn round_fraction(value: Bound, precision: u64) -> Result<Bound> {
+    let unit_micros = lit(10_i64.pow((MAX_TIME_PRECISION - precision) as u32));
+    call_kernel(datetime::ROUND_FRACTION, [value.expr, unit_micros], &value.sql_type.data_type)
 }
 
 /// Returns the element type of `name`, if that is an array type.

@@ -29,9 +29,11 @@ pub fn define_columns(source: &Schema, write: Option<&Write>) -> Result<SchemaRe
         let message = "the statement names more columns than its query has";
         return Err(Error::new(ErrorKind::Syntax, message));
     }
-    let required_names = match write.map(|it| &it.action) {
-        Some(WriteAction::CreateTable { definition, .. }) => &definition.required_columns[..],
-        _ => &[],
+    let (required_names, rules) = match write.map(|it| &it.action) {
+        Some(WriteAction::CreateTable { definition, .. }) => {
+            (&definition.required_columns[..], &definition.column_rules[..])
+        }
+        _ => Default::default(),
     };
     let (mut fields, mut used_names) = (Vec::new(), HashSet::new());
     for (index, field) in source.fields().iter().enumerate() {
@@ -50,6 +52,10 @@ pub fn define_columns(source: &Schema, write: Option<&Write>) -> Result<SchemaRe
         let mut field = Field::new(&name, data_type, !required_names.contains(&name));
         if *field.data_type() == DataType::FixedSizeBinary(16) {
             field.metadata_mut().insert("ARROW:extension:name", UUID_EXTENSION);
+        }
+        // A temporary table stores a `numeric` with any scale.
+        if let Some(rule) = rules.get(index).copied().flatten().filter(|it| !it.is_numeric()) {
+            field = rule.attach_to(field);
         }
         fields.push(field);
     }

@@ -314,7 +314,7 @@ fn negate_if(is_negated: bool, test: Expr) -> Expr {
     if is_negated { !test } else { test }
 }
 
-fn skip_parentheses(mut expr: &Syntax) -> &Syntax {
+pub(super) fn skip_parentheses(mut expr: &Syntax) -> &Syntax {
     while let Syntax::Nested(inner) = expr {
         expr = inner;
     }

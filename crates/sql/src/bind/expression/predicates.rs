@@ -28,7 +28,7 @@ enum Operand {
 
 impl Binder<'_> {
     /// Returns `None` unless `expr` is `(a, b)` or `ROW(a, t.*)`.
-    pub(super) fn bind_row_fields(&mut self, expr: &Syntax) -> Result<Option<Vec<Bound>>> {
+    pub(crate) fn bind_row_fields(&mut self, expr: &Syntax) -> Result<Option<Vec<Bound>>> {
         let mut fields = Vec::new();
         match skip_parentheses(expr) {
             Syntax::Tuple(items) if !items.is_empty() => fields = self.bind_exprs(items)?,

@@ -1,4 +1,4 @@
-//! The statements that create, fill, rename and drop tables, views and schemas.
+//! The statements that create, empty, rename and drop tables, views and schemas.
 
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
@@ -7,22 +7,17 @@ use shoal_core::{Error, ErrorKind, Result};
 use super::parser::{Tokens, WriteParser};
 use super::{OnCommit, OnConflict, TableDefinition, Write, WriteAction};
 use crate::TEMPORARY_NAMESPACE;
+use crate::dialects::Dialect;
 use crate::parse::create_unsupported_error;
 
 impl<'a> WriteParser<'a> {
     pub(super) fn parse_definition(&mut self) -> Result<Option<(Write, Tokens)>> {
-        let verbs = ["alter", "analyze", "create", "drop", "insert", "truncate"];
+        let verbs = ["alter", "analyze", "create", "drop", "truncate"];
         if !verbs.iter().any(|it| self.peek_word(it)) {
             return self.parse_select_into();
         }
         let no_rows = Self::tokenize_fixed_text("SELECT 1 WHERE false")?;
-        let (name, action) = if self.take_words("insert into") {
-            let (name, columns) = (self.parse_name()?, self.parse_column_names()?);
-            return Ok(Some((
-                Write { name, columns, action: WriteAction::Insert },
-                self.tokens.to_vec(),
-            )));
-        } else if self.take_words("create index") {
+        let (name, action) = if self.take_words("create index") {
             self.take_until(&["on"]);
             self.expect_words("on")?;
             let name = self.parse_name()?;
@@ -35,6 +30,7 @@ impl<'a> WriteParser<'a> {
             return self.parse_create(no_rows);
         } else if self.take_words("truncate") {
             self.take_words("table");
+            _ = self.dialect == Dialect::Postgres && self.take_words("only");
             (self.parse_name()?, WriteAction::Truncate)
         } else if self.take_words("drop schema") {
             let action = WriteAction::DropSchema { is_optional: self.take_words("if exists") };

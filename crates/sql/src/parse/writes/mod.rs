@@ -10,8 +10,12 @@ use serde::{Deserialize, Serialize};
 use shoal_core::Result;
 
 use self::parser::WriteParser;
+pub(crate) use self::row_changes::find_changed_table;
 pub use self::row_changes::{ROW_IDENTITY_COLUMNS, ROW_IDENTITY_SUFFIX, RowClause};
-use super::{Query, Statement, TextCursor, create_query, create_unsupported_error, parse_tree};
+use super::{
+    Query, Statement, TextCursor, create_query_with_write, create_unsupported_error, parse_tree,
+};
+use crate::column_rules::{ColumnRule, list_column_rules};
 use crate::dialects::Dialect;
 use crate::{TEMPORARY_NAMESPACE, UPLOAD_TABLE};
 
@@ -94,6 +98,8 @@ pub enum OnCommit {
 pub struct TableDefinition {
     /// The columns that are `NOT NULL`.
     pub required_columns: Vec<String>,
+    /// The rules of the first columns.
+    pub column_rules: Vec<Option<ColumnRule>>,
     /// The column of each partition field, and its transform as Iceberg names it.
     pub partitioning: Vec<(String, String)>,
     /// The table's comment.
@@ -122,6 +128,11 @@ impl Write {
         }
     }
 
+    /// Returns whether the statement is a `DELETE`, an `UPDATE` or a `MERGE`.
+    pub fn changes_rows(&self) -> bool {
+        matches!(self.action, WriteAction::ChangeRows { .. })
+    }
+
     /// Returns PostgreSQL's command tag.
     pub fn format_tag(&self, row_count: i64) -> String {
         match &self.action {
@@ -141,13 +152,11 @@ pub(super) fn parse_write(
     text: &str,
     dialect: Dialect,
 ) -> Result<Option<Statement>> {
+    if let Some((write, tree)) = row_changes::parse_row_statement(tokens, dialect)? {
+        return create_write(tree, write, text, dialect).map(|it| Some(Statement::Query(it)));
+    }
     let mut parser = WriteParser { tokens, dialect };
-    let commands = [("delete from", "DELETE"), ("update", "UPDATE"), ("merge into", "MERGE")];
-    let parsed = match commands.into_iter().find(|(words, _)| parser.take_words(words)) {
-        Some((_, command)) => Some(parser.parse_row_changes(command)?),
-        None => parser.parse_definition()?,
-    };
-    let Some((mut write, source)) = parsed else { return Ok(None) };
+    let Some((mut write, source)) = parser.parse_definition()? else { return Ok(None) };
     if let WriteAction::CreateView { sql, .. } = &mut write.action {
         let mut cursor = TextCursor { rest: text, location: tokens[0].span.start };
         cursor.advance_to(
@@ -181,13 +190,20 @@ pub(super) fn parse_upload_target(
 
 fn create_write(
     tree: Box<ast::Query>,
-    write: Write,
+    mut write: Write,
     text: &str,
     dialect: Dialect,
 ) -> Result<Query> {
-    let query = create_query(tree, text, dialect)?;
+    if let WriteAction::CreateTable { definition, .. } = &mut write.action {
+        definition.column_rules = match dialect {
+            Dialect::Postgres => list_column_rules(&tree),
+            // Trino widens such a type to Iceberg's.
+            Dialect::Trino | Dialect::Spark => Vec::new(),
+        };
+    }
+    let query = create_query_with_write(tree, Some(write), text, dialect)?;
     if query.is_catalog_query() {
         return Err(create_unsupported_error("a write from the system catalogs"));
     }
-    Ok(Query { write: Some(write.into()), ..query })
+    Ok(query)
 }

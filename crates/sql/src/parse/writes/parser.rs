@@ -1,12 +1,19 @@
-//! Reads the clauses of a write from its tokens. Queries and expressions are left as tokens.
+//! Reads the clauses of a definition from its tokens. Queries and types are left as tokens.
 
+use datafusion::sql::sqlparser::ast::Ident;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use shoal_core::{Error, ErrorKind, Result};
 
 use crate::dialects::Dialect;
-use crate::parse::{DIALECT, fold_identifier, tokenize};
+use crate::parse::{fold_identifier, tokenize};
 
 pub(super) type Tokens = Vec<TokenWithSpan>;
+
+/// Quotes do not make a name case-sensitive in Trino.
+pub(super) fn fold_name(name: &Ident, dialect: Dialect) -> String {
+    let name = fold_identifier(name);
+    if dialect == Dialect::Trino { name.to_lowercase() } else { name }
+}
 
 pub(super) struct WriteParser<'a> {
     /// Those that are not consumed yet.
@@ -34,26 +41,9 @@ impl<'a> WriteParser<'a> {
             {
                 depth -= 1;
             }
-            // A stray bracket must not close one that the caller puts around these tokens.
-            if depth < 0 {
-                break;
-            }
             self.tokens = rest;
         }
         &all[..all.len() - self.tokens.len()]
-    }
-
-    /// Returns the tokens of `pattern`, with `parts` in place of its question marks.
-    pub(super) fn splice_tokens<const N: usize>(
-        pattern: &str,
-        parts: [&[TokenWithSpan]; N],
-    ) -> Result<Tokens> {
-        let mut tokens = Vec::new();
-        for (index, text) in pattern.split('?').enumerate() {
-            tokens.extend(Self::tokenize_fixed_text(text)?);
-            tokens.extend_from_slice(parts.get(index).copied().unwrap_or_default());
-        }
-        Ok(tokens)
     }
 
     /// Consumes nothing unless a list of plain names follows.
@@ -89,8 +79,7 @@ impl<'a> WriteParser<'a> {
             return Err(self.report_expected("a name"));
         };
         self.tokens = rest;
-        let name = fold_identifier(&word.to_ident(*span));
-        Ok(if self.dialect == Dialect::Trino { name.to_lowercase() } else { name })
+        Ok(fold_name(&word.to_ident(*span), self.dialect))
     }
 
     pub(super) fn parse_comment(&mut self) -> Result<Option<String>> {
@@ -180,7 +169,7 @@ impl<'a> WriteParser<'a> {
     }
 
     pub(super) fn tokenize_fixed_text(text: &str) -> Result<Tokens> {
-        tokenize(&DIALECT, text)
+        tokenize(text, Dialect::Postgres)
     }
 
     pub(super) fn report_expected(&self, expected: &str) -> Error {

@@ -168,21 +168,24 @@ impl Typer {
         }
     }
 
-    /// Converts a date or a timestamp that a statement in Trino's dialect writes, to a `column` or to a new one.
-    pub(crate) fn convert_written_time(
-        &self,
-        value: Bound,
-        column: Option<&Field>,
-    ) -> Result<Bound> {
-        let source = value.get_trino_type();
-        match column.map_or(source.clone(), TrinoType::from_field) {
-            _ if self.dialect != Dialect::Trino
-                || !matches!(source, Date | Timestamp(_) | TimestampTz(..)) =>
-            {
-                Ok(value)
+    /// Removes the zones from `value`, which a statement in Trino's dialect writes to a new column.
+    pub(crate) fn convert_written_time(&self, value: Bound) -> Result<Bound> {
+        fn remove_zones(source: &TrinoType) -> TrinoType {
+            match source {
+                TimestampTz(precision, _) => TimestampTz(*precision, Some("UTC".to_owned())),
+                Array(element) => remove_zones(element).create_array_type(),
+                Map(key, value) => Map(remove_zones(key).into(), remove_zones(value).into()),
+                Row(fields) => {
+                    Row(fields.iter().map(|it| (it.0.clone(), remove_zones(&it.1))).collect())
+                }
+                other => other.clone(),
             }
+        }
+        let source = value.get_trino_type();
+        match remove_zones(&source) {
+            _ if self.dialect != Dialect::Trino => Ok(value),
             TimestampTz(..) => self.convert_to_instant(value),
-            target @ (Date | Timestamp(_)) => self.convert_trino(value, &target),
+            target if target != source => self.convert_trino(value, &target),
             _ => Ok(value),
         }
     }

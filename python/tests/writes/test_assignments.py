@@ -1,0 +1,215 @@
+"""What a column stores for a value: casts by dialect, declared types, structs and defaults."""
+
+from datetime import UTC, date, datetime
+from decimal import Decimal
+from itertools import count
+from uuid import UUID
+
+import psycopg
+import pyarrow as pa
+import pytest
+import trino
+from adbc_driver_flightsql import dbapi as flight_sql
+from psycopg import errors
+
+from shoal_check.cluster import run_cluster
+
+TABLE_NUMBERS = count()
+NEW_YORK_TIME = "TIMESTAMP '2024-01-01 23:30 America/New_York'"
+
+
+def create_name() -> str:
+    return f"db.assigned_{next(TABLE_NUMBERS)}"
+
+
+def fetch_rows(connection, sql):
+    return connection.execute(sql).fetchall()
+
+
+@pytest.fixture
+def trino_cursor(cluster):
+    host, port = cluster.nodes[0]["http"].split(":")
+    return trino.dbapi.connect(host, int(port), "dbt", catalog="lake", schema="db").cursor()
+
+
+# The expected values are those of Trino 434.
+@pytest.mark.parametrize(
+    ("type_name", "value", "expected"),
+    [
+        ("bigint", "2.5e0", 3),
+        ("decimal(12, 2)", "REAL '12345.67'", Decimal("12345.67")),
+        ("decimal(20, 6)", "1767225600.123456e0", Decimal("1767225600.123456")),
+        ("array(date)", f"ARRAY[{NEW_YORK_TIME}]", [date(2024, 1, 1)]),
+        ("map(varchar, integer)", "MAP(ARRAY['k'], ARRAY[0.5e0])", {"k": 1}),
+        ("row(a integer, b integer)", "CAST(ROW(1, 2) AS row(b integer, a integer))", (1, 2)),
+        (
+            "array(timestamp(6) with time zone)",
+            f"ARRAY[{NEW_YORK_TIME}]",
+            [datetime(2024, 1, 2, 4, 30, tzinfo=UTC)],
+        ),
+    ],
+)
+def test_trinos_dialect_applies_trinos_casts(trino_cursor, type_name, value, expected):
+    name = create_name()
+    for sql in [
+        f"CREATE TABLE {name} (id integer, v {type_name})",
+        f"INSERT INTO {name} VALUES (1, {value}), (2, NULL)",
+        f"UPDATE {name} SET v = {value} WHERE id = 2",
+        f"MERGE INTO {name} USING (VALUES 3) s (k) ON id = k"
+        f" WHEN NOT MATCHED THEN INSERT VALUES (k, {value})",
+    ]:
+        trino_cursor.execute(sql).fetchall()
+    assert trino_cursor.execute(f"SELECT v FROM {name}").fetchall() == [[expected]] * 3
+
+
+def test_trinos_dialect_refuses_a_number_for_text(trino_cursor):
+    name = create_name()
+    trino_cursor.execute(f"CREATE TABLE {name} (v varchar)").fetchall()
+    with pytest.raises(trino.exceptions.TrinoUserError, match="is of type varchar"):
+        trino_cursor.execute(f"INSERT INTO {name} VALUES 1e0").fetchall()
+
+
+@pytest.mark.parametrize("is_temporary", [False, True])
+def test_column_keeps_its_precision_and_length(connection, is_temporary):
+    name = "pg_temp.declared" if is_temporary else create_name()
+    columns = "a timestamp(0), b timestamptz(3), c time(0), d timestamp(0)[], e char(4)"
+    connection.execute(f"CREATE TABLE {name} ({columns})")
+    values = ["2024-01-31 23:59:59.7", "2024-01-31 10:00:00.12345Z", "10:00:00.6"]
+    values += ['{"2024-01-01 00:00:00.5"}', "ab "]
+    connection.execute(f"INSERT INTO {name} VALUES (%s, %s, %s, %s, %s)", values)
+    with connection.transaction(), connection.cursor().copy(f"COPY {name} FROM STDIN") as upload:
+        upload.write_row(values)
+    sql = f"SELECT concat_ws('|', a, b, c, d[1], e, length(e)), e FROM {name}"
+    text = "2024-02-01 00:00:00|2024-01-31 10:00:00.123+00|10:00:01|2024-01-01 00:00:01|ab  |2"
+    conditions = "e = 'ab' AND e IN ('ab  ', 'x') AND e LIKE 'ab__' AND e || '.' = 'ab.'"
+    assert fetch_rows(connection, f"{sql} WHERE {conditions}") == [(text, "ab  ")] * 2
+    with pytest.raises(errors.DataError, match="too long"):
+        connection.execute(f"INSERT INTO {name} (e) VALUES ('abcde')")
+
+
+def test_replaced_table_has_the_precision_of_its_new_definition(connection):
+    name, value = create_name(), "'2024-01-01 00:00:00.7'"
+    connection.execute(f"CREATE TABLE {name} AS SELECT NULL::timestamp(0) AS v")
+    connection.execute(f"UPDATE {name} SET v = {value}")
+    assert fetch_rows(connection, f"SELECT v::time::text FROM {name}") == [("00:00:01",)]
+    connection.execute(f"CREATE OR REPLACE TABLE {name} (v timestamp)")
+    connection.execute(f"INSERT INTO {name} VALUES ({value})")
+    assert fetch_rows(connection, f"SELECT v::time::text FROM {name}") == [("00:00:00.7",)]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/d11-declared-column-types.md")
+def test_char_column_keeps_its_padding_in_a_conditional_and_a_row(connection):
+    connection.execute("CREATE TEMP TABLE padded AS SELECT 'a'::char(2) AS c")
+    sql = "SELECT coalesce(c, 'x'), padded::text FROM padded"
+    assert fetch_rows(connection, sql) == [("a ", '("a ")')]
+
+
+def test_numeric_without_precision_is_not_rounded(connection):
+    name, long_number = create_name(), "0.123456789012345678901"
+    connection.execute(f"CREATE TABLE {name} (v numeric, list numeric[])")
+    connection.execute(f"INSERT INTO {name} VALUES (1 / 3.0, '{{2.5}}'), (1.5{'0' * 30}, NULL)")
+    for sql in [
+        f"INSERT INTO {name} VALUES ({long_number})",
+        f"UPDATE {name} SET list = ARRAY[{long_number}]",
+    ]:
+        with pytest.raises(errors.NumericValueOutOfRange, match="20 decimal places"):
+            connection.execute(sql)
+    with (
+        pytest.raises(errors.NumericValueOutOfRange, match="20 decimal places"),
+        connection.cursor().copy(f"COPY {name} (v) FROM STDIN") as upload,
+    ):
+        upload.write_row([long_number])
+    expected = [(Decimal(f"0.{'3' * 20}"), [Decimal("2.5")]), (Decimal("1.5"), None)]
+    assert fetch_rows(connection, f"TABLE {name} ORDER BY 1") == expected
+    with pytest.raises(errors.NumericValueOutOfRange, match="too small"):
+        connection.execute(f"CREATE TABLE {create_name()} AS SELECT v / 1e25 AS v FROM {name}")
+
+
+def test_computed_numeric_column_has_one_scale_inside_and_outside_a_transaction(connection):
+    query = "SELECT n / 3.0 * 0.19 AS v, round(n / 3.0, 2) FROM generate_series(1, 1) s (n)"
+    for pattern in ("{}", "BEGIN; {}; COMMIT"):
+        name = create_name()
+        connection.execute(pattern.format(f"CREATE TABLE {name} AS {query}"))
+        assert str(fetch_rows(connection, f"TABLE {name}")) == str(fetch_rows(connection, query))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/d11-numeric-without-precision.md")
+def test_computed_numeric_column_keeps_all_digits_of_a_small_quotient(connection):
+    name, query = create_name(), "SELECT n / 30000.0 AS v FROM generate_series(1, 1) s (n)"
+    connection.execute(f"CREATE TABLE {name} AS {query}")
+    assert fetch_rows(connection, f"TABLE {name}") == fetch_rows(connection, query)
+
+
+def test_struct_fields_are_matched_by_name(cluster, connection):
+    def ingest_point(point, mode):
+        element = {key: float(value) for key, value in point.items()}
+        rows = pa.table({"point": [point], "points": [[element]]})
+        cursor.adbc_ingest("points", rows, mode, db_schema_name="db")
+
+    url = f"grpc://{cluster.nodes[0]['flight']}"
+    with flight_sql.connect(url, autocommit=True) as flight, flight.cursor() as cursor:
+        ingest_point({"lat": 48.0, "lon": 2.0}, "create")
+        ingest_point({"lon": 2.0, "lat": 48.0}, "append")
+        ingest_point({"lon": 2, "lat": 48.0}, "append")
+        with pytest.raises(flight_sql.NotSupportedError, match="alt"):
+            ingest_point({"lat": 48.0, "alt": 2.0}, "append")
+    connection.execute("INSERT INTO db.points SELECT ROW(48, 2), points FROM db.points LIMIT 1")
+    sql = "SELECT (point).lat, (points[1]).lon FROM db.points"
+    assert fetch_rows(connection, sql) == [(48, 2)] * 4
+
+
+def test_omitted_column_gets_its_write_default(cluster, connection):
+    defaults = {
+        "currency": (pa.string(), "EUR"),
+        "amount": (pa.decimal128(5, 2), Decimal("1.50")),
+        "day": (pa.date32(), date(2024, 2, 29)),
+        "is_open": (pa.bool_(), True),
+        "bytes": (pa.binary(), b"\x01\xff"),
+        "key": (pa.uuid(), UUID(int=7)),
+    }
+    name = create_name()
+    schema = pa.schema({"id": pa.int32(), **{key: it[0] for key, it in defaults.items()}})
+    with cluster.server.writer.create_table(name, schema).update_schema() as update:
+        for column, (_, value) in defaults.items():
+            update.set_default_value(column, value)
+    all_defaults = ", ".join(["DEFAULT"] * len(defaults))
+    for sql in [
+        f"INSERT INTO {name} (id) VALUES (1)",
+        f"INSERT INTO {name} VALUES (2, {all_defaults}), (3, NULL, {all_defaults[9:]})",
+        f"UPDATE {name} SET currency = DEFAULT WHERE id = 3",
+        f"MERGE INTO {name} USING (VALUES (4)) s ON false WHEN NOT MATCHED THEN INSERT VALUES (4)",
+        f"BEGIN; INSERT INTO {name} SELECT 5; COMMIT",
+    ]:
+        connection.execute(sql)
+    expected = [(number, *(it[1] for it in defaults.values())) for number in range(1, 6)]
+    assert fetch_rows(connection, f"TABLE {name} ORDER BY 1") == expected
+
+
+def test_table_with_a_fixed_column_of_16_bytes_is_updated(cluster, connection):
+    name, rows = create_name(), pa.table({"id": [1], "v": pa.array([b"a" * 16], pa.binary(16))})
+    cluster.server.writer.create_table(name, rows.schema).append(rows)
+    connection.execute(f"UPDATE {name} SET id = 2")
+    connection.execute(f"INSERT INTO {name} VALUES (3, '{'b' * 16}')")
+    assert fetch_rows(connection, f"TABLE {name} ORDER BY 1") == [(2, b"a" * 16), (3, b"b" * 16)]
+
+
+def test_table_is_created_in_the_first_schema_that_exists(connection):
+    connection.execute('SET search_path = "$user", missing, db')
+    connection.execute("CREATE TABLE unqualified AS SELECT 1 AS id")
+    connection.execute("CREATE TABLE IF NOT EXISTS unqualified (id int)")
+    assert fetch_rows(connection, "TABLE db.unqualified") == [(1,)]
+    connection.execute("SET search_path = missing, absent")
+    with pytest.raises(errors.InvalidSchemaName):
+        connection.execute("CREATE TABLE unqualified (id int)")
+
+
+def test_directory_has_no_schema_for_the_user_until_that_has_a_table(tmp_path):
+    with (
+        run_cluster(tmp_path.as_uri(), node_count=1, node_arguments=["--allow-writes"]) as cluster,
+        psycopg.connect(cluster.get_dsn(), autocommit=True) as connection,
+    ):
+        for name in ("first", "analyst.second", "third"):
+            connection.execute(f"CREATE TABLE {name} (id int)")
+        connection.execute("SET search_path = marts, public; CREATE TABLE first (id int)")
+    paths = {str(path.relative_to(tmp_path)) for path in tmp_path.glob("*/*")}
+    assert paths == {"public/first", "analyst/second", "analyst/third", "marts/first"}
