@@ -17,9 +17,13 @@ Three related faults were found by reading, and were not reproduced:
   `42804` for a table with a `fixed[16]` column (reproduced).
 - `"t$rows" FOR VERSION AS OF …` in a subquery could replace the snapshot that the commit checks.
 
+The comparison with Trino 434 found two more. Trino fails a `MERGE` with two matches of a row to which no clause applies, so in its dialect such rows now reach the writer's check.
+If two different clauses apply to one row, Trino 434 applies both, against its documentation. Shoal still refuses that.
+And `t.id` was called ambiguous there if two tables had a column `t`.
+
 **Tried.** The library's parser for these statements accepts other dialects' clauses, takes `SET (a, b)` for an alias, and has no join as the source of `MERGE`.
 
-**Cost.** `UPDATE … FROM` and `DELETE … USING` can no longer read the target in a `FROM` item, as in PostgreSQL. `"t$rows"` stays readable as a metadata table, because the manual names it.
+**Cost.** A `MERGE` in Trino's dialect also shuffles its unchanged matches. `UPDATE … FROM` and `DELETE … USING` can no longer read the target in a `FROM` item, as in PostgreSQL. `"t$rows"` stays readable as a metadata table, because the manual names it.
 
 **Leads.** `DROP` or `TRUNCATE` of several tables and `ON CONFLICT` are new features, and stay refused.
 

@@ -208,14 +208,16 @@ class _WriteGenerator:
         # Trino 434 cannot plan most subqueries in the clauses of a MERGE.
         self._has_subqueries = not self._is_trino
         scope = [*_create_scope(qualifier), *source_scope]
-        # `r.k` repeats, so that the statement may change a row twice and fail.
-        key = self._chooser.choose_weighted({"r.id": 9, "r.k": 1})
+        kinds = self._chooser.repeat(1, 4, lambda: self._chooser.choose_bool(0.6))
+        # `r.k` repeats, so that the statement may change a row twice and fail. Trino 434 does not
+        # notice that if the changes are of different clauses.
+        may_repeat = not self._is_trino or kinds.count(True) < 2
+        key = self._chooser.choose_weighted({"r.id": 9, "r.k": int(may_repeat)})
         condition = f"{qualifier}.{self._chooser.choose(('k', 'id', 'g'))} = {key}"
         if self._chooser.choose_bool(0.3):
             condition += f" AND {self._generate_condition(scope)}"
         if " JOIN " not in source and self._choose_extension(0.4):
             source_scope = _create_scope("")
-        kinds = self._chooser.repeat(1, 4, lambda: self._chooser.choose_bool(0.6))
         clauses = []
         for index, is_matched in enumerate(kinds):
             clause_scope = scope if is_matched else source_scope

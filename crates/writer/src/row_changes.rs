@@ -19,9 +19,20 @@ pub(crate) const FILE_PATH_FIELD_ID: i32 = 2147483546;
 const POSITION_FIELD_ID: i32 = 2147483545;
 const BATCH_ROW_COUNT: usize = 8192;
 
-/// The positions of the removed rows, by the URL of their file.
+/// The positions of some rows, by the URL of their file.
+type RowSet = BTreeMap<String, RoaringTreemap>;
+
+/// The removed rows, and the rows that a `MERGE` in Trino's dialect has matched without changing them.
 #[derive(Default)]
-pub(crate) struct RemovedRows(pub BTreeMap<String, RoaringTreemap>);
+pub(crate) struct RemovedRows(pub RowSet, RowSet);
+
+/// Returns whether the row is new.
+fn insert_row(rows: &mut RowSet, url: &str, position: u64) -> bool {
+    match rows.get_mut(url) {
+        Some(positions) => positions.insert(position),
+        None => rows.entry(url.to_owned()).or_default().insert(position),
+    }
+}
 
 impl RemovedRows {
     /// Records the rows of `batch` that their clause removes. Returns which rows each clause applies to:
@@ -37,19 +48,19 @@ impl RemovedRows {
         let mut masks = vec![vec![false; batch.num_rows()]; clauses.len()];
         for (row, &index) in batch.column(2).as_primitive::<Int32Type>().values().iter().enumerate()
         {
-            let is_first = !clauses[index as usize].removes_row || {
-                let url = urls.value(row);
-                let removed = match self.0.get_mut(url) {
-                    Some(removed) => removed,
-                    None => self.0.entry(url.to_owned()).or_default(),
-                };
-                removed.insert(positions.value(row) as u64)
+            // The index is negative for an unchanged row.
+            let index = usize::try_from(index).ok();
+            let is_first = index.is_some_and(|it| !clauses[it].removes_row) || {
+                let rows = if index.is_some() { &mut self.0 } else { &mut self.1 };
+                insert_row(rows, urls.value(row), positions.value(row) as u64)
             };
             if !is_first && is_merge {
                 let message = "MERGE cannot change a row twice: several rows of its source match one of its table";
                 return Err(Error::new(ErrorKind::CardinalityViolation, message));
             }
-            masks[index as usize][row] = is_first;
+            if let Some(index) = index {
+                masks[index][row] = is_first;
+            }
         }
         Ok(masks.into_iter().map(BooleanArray::from).collect())
     }

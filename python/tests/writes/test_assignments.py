@@ -83,6 +83,7 @@ def test_column_keeps_its_precision_and_length(connection, is_temporary):
     text = "2024-02-01 00:00:00|2024-01-31 10:00:00.123+00|10:00:01|2024-01-01 00:00:01|ab  |2"
     conditions = "e = 'ab' AND e IN ('ab  ', 'x') AND e LIKE 'ab__' AND e || '.' = 'ab.'"
     assert fetch_rows(connection, f"{sql} WHERE {conditions}") == [(text, "ab  ")] * 2
+    assert fetch_rows(connection, f"SELECT to_json(t) ->> 'e' FROM {name} t") == [("ab  ",)] * 2
     with pytest.raises(errors.DataError, match="too long"):
         connection.execute(f"INSERT INTO {name} (e) VALUES ('abcde')")
 
@@ -98,10 +99,10 @@ def test_replaced_table_has_the_precision_of_its_new_definition(connection):
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/d11-declared-column-types.md")
-def test_char_column_keeps_its_padding_in_a_conditional_and_a_row(connection):
-    connection.execute("CREATE TEMP TABLE padded AS SELECT 'a'::char(2) AS c")
-    sql = "SELECT coalesce(c, 'x'), padded::text FROM padded"
-    assert fetch_rows(connection, sql) == [("a ", '("a ")')]
+def test_char_column_keeps_its_padding_in_a_conditional_and_an_aggregate(connection):
+    connection.execute("CREATE TEMP TABLE padded (c char(2)); INSERT INTO padded VALUES ('a')")
+    sql = "SELECT coalesce(c, 'x'), max(c) OVER () FROM padded"
+    assert fetch_rows(connection, sql) == [("a ", "a ")]
 
 
 def test_numeric_without_precision_is_not_rounded(connection):

@@ -41,6 +41,7 @@ VALID_STATEMENTS = [
     "UPDATE ONLY {t} AS t SET id = 0 WHERE t.id = 1",
     "DELETE FROM ONLY ({t}) WHERE id = 1",
     "DELETE FROM {t} * WHERE id = 1",
+    "DELETE FROM {t} t USING ONLY s WHERE s.id = t.id",
     "TRUNCATE ONLY {t}",
     "DELETE FROM {t} t USING (SELECT id, label FROM s) AS x WHERE x.id = t.id",
     "DELETE FROM {t} t USING s a JOIN s b USING (id), s c WHERE t.id = a.id AND c.id = 4",
@@ -75,6 +76,7 @@ INVALID_STATEMENTS = [
     "DELETE FROM {t} a WHERE {t}.id = 1",
     "DELETE FROM {t} t USING s t",
     "DELETE FROM {t} WHERE id = 1 LIMIT 1",
+    "DELETE FROM {t} LIMIT",
     "UPDATE {t} SET id = unnest(ARRAY[1, 2])",
     "UPDATE {t} SET id = rank() OVER (ORDER BY id)",
     "UPDATE {t} SET id = max(id)",
@@ -140,6 +142,17 @@ def test_parameters_get_the_types_of_their_columns(connections):
 def trino_cursor(cluster):
     host, port = cluster.nodes[0]["http"].split(":")
     return trino.dbapi.connect(host, int(port), "dbt", catalog="lake", schema="db").cursor()
+
+
+def test_merge_in_trinos_dialect_refuses_two_matches_without_a_clause(trino_cursor):
+    name = f"matched_{next(TABLE_NUMBERS)}"
+    trino_cursor.execute(f"CREATE TABLE {name} AS SELECT 1 AS t").fetchall()
+    # `t.t` is not ambiguous, although `t` is.
+    sql = f"MERGE INTO {name} t USING (VALUES 1, 2) s (t) ON t.t <= s.t WHEN MATCHED AND s.t = "
+    with pytest.raises(trino.exceptions.TrinoUserError, match="several rows"):
+        trino_cursor.execute(f"{sql} 9 THEN DELETE").fetchall()
+    trino_cursor.execute(f"{sql} 1 THEN DELETE").fetchall()
+    assert trino_cursor.rowcount == 1
 
 
 COMMENTED_FILTERS = [

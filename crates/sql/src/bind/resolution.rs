@@ -62,7 +62,7 @@ impl Binder<'_> {
                 && best.as_ref().is_none_or(|it| level > it.0)
             {
                 best = Some((level, value.clone(), index + 1));
-                if self.typer.dialect == Dialect::Postgres {
+                if self.typer.dialect == Dialect::Postgres || level + 1 == self.scopes.len() {
                     break;
                 }
             }
@@ -223,7 +223,8 @@ impl Binder<'_> {
         }
         let mut names = item.columns.iter().map(|it| it.name.clone()).collect_vec();
         make_names_unique(&mut names);
-        let fields = names.into_iter().zip(item.columns.into_iter().map(|it| it.value));
+        let values = item.columns.into_iter().map(|column| column.value.restore_padding());
+        let fields = names.into_iter().zip(values.collect::<Result<Vec<_>>>()?);
         let mut row = item.row.map_or_else(|| self.typer.create_row(fields.collect()), Ok)?;
         if item.is_padded && row.expr.try_as_col().is_none() {
             let scope = &mut self.scopes[level];

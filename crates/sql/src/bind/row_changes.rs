@@ -22,6 +22,7 @@ use super::expression::functions::{get_function_name, list_arguments};
 use super::from::BoundRelation;
 use super::scope::{Clause, FromItem};
 use super::{Binder, BoundQuery, OutputColumn, wrap_parse_error};
+use crate::dialects::Dialect;
 use crate::optimize::plans::{
     add_filter, create_join, create_projection, list_columns, name_expression,
 };
@@ -108,9 +109,15 @@ impl Binder<'_> {
             }
             SetExpr::Merge(ast::Statement::Merge(merge)) => {
                 let (plan, selection) =
-                    self.bind_merge(merge, relation, path.expr, &clause_index, changes)?;
+                    self.bind_merge(merge, relation, &path.expr, &clause_index, changes)?;
                 let plan = append_columns(plan, vec![name_expression(selection, clause_column)])?;
-                add_filter(plan, [clause_index.not_eq(lit(NO_CLAUSE_INDEX))])?
+                let is_changed = clause_index.not_eq(lit(NO_CLAUSE_INDEX));
+                let is_needed = match self.typer.dialect {
+                    Dialect::Postgres | Dialect::Spark => is_changed,
+                    // Trino also refuses two matches of a row to which no clause applies.
+                    Dialect::Trino => is_changed.or(path.expr.is_not_null()),
+                };
+                add_filter(plan, [is_needed])?
             }
             _ => return internal_err!("the statement changes no rows"),
         };
@@ -184,7 +191,7 @@ impl Binder<'_> {
         &mut self,
         merge: &ast::Merge,
         target: BoundRelation,
-        path: Expr,
+        path: &Expr,
         clause_index: &Expr,
         changes: &mut Changes,
     ) -> Result<(LogicalPlan, Expr)> {

@@ -176,7 +176,10 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
             // No table inherits from another.
             (Token::Word(word), Some(next @ Token::Word(_)))
                 if word.keyword == Keyword::ONLY
-                    && matches!(get_previous_keyword(1), Keyword::FROM | Keyword::JOIN)
+                    && matches!(
+                        get_previous_keyword(1),
+                        Keyword::FROM | Keyword::JOIN | Keyword::USING
+                    )
                     && !ends_from_item(next) => {}
             // The parser refuses `COLLATE` after a cast. These collations change nothing.
             (Token::Word(word), _)

@@ -18,6 +18,7 @@ use shoal_core::Result;
 use super::parser::fold_name;
 use super::{Write, WriteAction};
 use crate::dialects::Dialect;
+use crate::parse::keywords::ends_from_item;
 use crate::parse::tokens::get_keyword;
 use crate::parse::{convert_parser_error, create_unsupported_error, parse_tokens};
 
@@ -283,11 +284,10 @@ impl RowParser<'_> {
             _ = self.parser.consume_token(&Token::Mul);
         }
         let explicit = self.parser.parse_keyword(Keyword::AS);
+        let next = &self.parser.peek_token_ref().token;
         let has_alias = explicit
-            || matches!(&self.parser.peek_token_ref().token, Token::Word(word) if !matches!(
-                word.keyword,
-                Keyword::RETURNING | Keyword::SET | Keyword::USING | Keyword::WHERE
-            ));
+            || matches!(next, Token::Word(word) if !matches!(word.keyword, Keyword::RETURNING | Keyword::SET))
+                && !ends_from_item(next);
         let alias = has_alias.then(|| parse_name(self.parser)).transpose()?;
         let folded_name = self.fold_names(&name);
         let table = TableFactor::Table {
