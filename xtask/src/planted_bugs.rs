@@ -135,7 +135,7 @@ const PLANTED_WRITE_BUGS: [PlantedBug; 7] = [
         path: "crates/commit/src/protocol.rs",
         edits: &[(
             "Reply::Uncertain(error) => {\n                self.last_error = Some(error);\n                return Ok(true);\n            }",
-            "Reply::Uncertain(error) => (Step::Rejection { step_index, error }, true),",
+            "Reply::Uncertain(error) => Step::Rejection { step_index, error, is_unsent: false },",
         )],
     },
     PlantedBug {
@@ -161,12 +161,12 @@ const PLANTED_WRITE_BUGS: [PlantedBug; 7] = [
     },
     PlantedBug {
         name: "an unknown outcome deletes the files",
-        path: "crates/commit/src/protocol.rs",
+        path: "crates/commit/src/unused_files.rs",
         edits: &[("Err(error) if error.kind == ErrorKind::UnknownOutcome => return Ok(()),", "")],
     },
     PlantedBug {
         name: "steps that replace expired ones delete files",
-        path: "crates/commit/src/protocol.rs",
+        path: "crates/commit/src/unused_files.rs",
         edits: &[(
             "if !ledger.is_write_step_original(*query_id, steps.len() - 1).await? {",
             "if false {",

@@ -262,6 +262,13 @@ impl Catalog {
         member.backend.has_objects(namespace).await
     }
 
+    /// Returns the names of the tables and views in the qualified `namespace`.
+    pub async fn list_names(&self, namespace: &str) -> Result<Vec<String>> {
+        let Some((member, namespace)) = self.find_member(namespace) else { return Ok(Vec::new()) };
+        let objects = member.backend.list_objects(namespace).await?;
+        Ok(normalize_listing(objects, |(name, _)| name).into_iter().map(|it| it.0).collect())
+    }
+
     /// Returns the unqualified namespace, name and kind of every table and view of `catalog`, in
     /// order. A namespace whose listing is forbidden has none.
     pub async fn list_objects(

@@ -46,7 +46,7 @@ pub use commit::{
     CatalogChange, CommitError, CommitResult, Committer, StoredObject, find_equal_item, find_item,
 };
 pub use iceberg::MetadataTableKind;
-pub use iceberg::{Transform, parse_primitive_type};
+pub use iceberg::{Transform, decompress_avro_blocks, parse_primitive_type};
 pub use join_pruning::prune_by_small_inputs;
 pub use options::{CatalogDefinition, CatalogOptions};
 pub use peer_lookups::LookupPeers;

@@ -168,7 +168,7 @@ impl Backend for Warehouse {
     }
 
     fn create_committer(&self) -> Arc<dyn Committer> {
-        Arc::new(HadoopCommitter { url: self.url.clone(), storage: self.storage.clone() })
+        Arc::new(HadoopCommitter::new(self.url.clone(), self.storage.clone()))
     }
 
     async fn answer_peer(

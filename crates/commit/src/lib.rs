@@ -4,18 +4,29 @@
 //! - `plan` says what a write does.
 //! - `protocol` has the steps that the nodes agree on.
 //! - `observation` decides what the catalog shows of a write and of its requests.
+//! - `authority` decides whether a node may change the lake.
+//! - `keys` recognises a write that another ledger has committed.
+//! - `steps` reads and extends the steps, and `unused_files` deletes the files that no snapshot has.
 
+mod authority;
+mod keys;
 mod observation;
 mod plan;
 mod protocol;
+mod steps;
+mod unused_files;
+
+use std::collections::BTreeSet;
 
 use async_trait::async_trait;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use shoal_core::{Error, Result};
-use shoal_ledger::Ledger;
+use shoal_ledger::{Ledger, WrittenTable};
 
+pub use authority::FAILURE_MARKER_NAME;
+pub use keys::{KEY_RECORD_KEY, KeyRecord};
 pub use observation::{WRITE_ID_KEY, find_next_sequence_number};
 pub use plan::{Change, FileLayout, RowChanges, RowClause, WritePlan};
 pub use protocol::{CommittedWrite, abort_write, commit_files, delete_unused_files, end_write};
@@ -25,8 +36,11 @@ pub use protocol::{CommittedWrite, abort_write, commit_files, delete_unused_file
 pub enum Reply {
     /// It has applied.
     Applied,
-    /// It has not applied and never will. [`shoal_core::ErrorKind::WriteConflict`] means an outdated base.
-    Rejected(Error),
+    /// It has failed before the catalog got it.
+    NotSent(Error),
+    /// The catalog has refused it. A proxy may have repeated it, so it may have applied before.
+    /// [`shoal_core::ErrorKind::WriteConflict`] means an outdated base.
+    Refused(Error),
     /// It may have applied, or may still.
     Uncertain(Error),
 }
@@ -39,10 +53,13 @@ pub trait CommitEnvironment: Send + Sync {
     /// A file that an attempt has written.
     type File: Serialize + DeserializeOwned + Send + Sync;
     /// A request to the catalog that has not been sent.
-    type Request: Send;
+    type Request: Send + Sync;
 
     /// Returns the ledger, which also has the clock.
     fn get_ledger(&self) -> &Ledger;
+
+    /// Returns whether this node may change catalogs and the tables' files.
+    fn allows_writes(&self) -> bool;
 
     /// Returns random bits.
     fn draw_random_bits(&self) -> u64;
@@ -55,6 +72,9 @@ pub trait CommitEnvironment: Send + Sync {
 
     /// Returns a version that was current at some moment during this call.
     async fn load_object(&self, namespace: &str, name: &str) -> Result<Option<Self::Object>>;
+
+    /// Returns the object with `uuid`, under any name in the catalog of `namespace`.
+    async fn find_object(&self, namespace: &str, uuid: &str) -> Result<Option<Self::Object>>;
 
     /// Returns whether `namespace` exists.
     async fn has_namespace(&self, namespace: &str) -> Result<bool>;
@@ -74,17 +94,39 @@ pub trait CommitEnvironment: Send + Sync {
     ) -> Result<Self::Request>;
 
     /// Sends `request`, at most once.
-    async fn send_request(&self, plan: &WritePlan, request: Self::Request) -> Reply;
+    async fn send_request(&self, plan: &WritePlan, request: &Self::Request) -> Reply;
 
-    /// Deletes what only `request`, which was not sent, refers to.
+    /// Completes or undoes a request of `plan` that the catalog could not make conditional. Any node
+    /// may repeat the call. Returns the request's outcome if this call has decided it.
+    async fn settle_request(&self, _plan: &WritePlan) -> Result<Option<Result<()>>> {
+        Ok(None)
+    }
+
+    /// Deletes what only `request` refers to. It was not sent, or the table shows that it cannot apply.
     async fn discard_request(&self, request: Self::Request);
 
-    /// Deletes the data files in `directory_url` whose names are not among `kept_names`. An aborted
-    /// write has no `plan`.
+    /// Returns the names of the data files in `directory_url`, and [`FAILURE_MARKER_NAME`] if it is there.
+    async fn list_files(&self, table: &WrittenTable, directory_url: &str) -> Result<Vec<String>>;
+
+    /// Returns whether the metadata directory of `table` has any manifest.
+    async fn has_manifests(&self, table: &WrittenTable) -> Result<bool>;
+
+    /// Returns the URLs of the files that the snapshot `snapshot_id` of `object` has added.
+    async fn list_added_files(
+        &self,
+        table: &WrittenTable,
+        object: &Self::Object,
+        snapshot_id: u64,
+    ) -> Result<BTreeSet<String>>;
+
+    /// Creates [`FAILURE_MARKER_NAME`] in `directory_url`.
+    async fn write_failure_marker(&self, table: &WrittenTable, directory_url: &str) -> Result<()>;
+
+    /// Deletes the files in `directory_url` that have `names`.
     async fn delete_files(
         &self,
-        plan: Option<&WritePlan>,
+        table: &WrittenTable,
         directory_url: &str,
-        kept_names: &std::collections::BTreeSet<&str>,
+        names: &[String],
     ) -> Result<()>;
 }

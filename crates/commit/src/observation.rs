@@ -1,8 +1,11 @@
 //! For each kind of write: whether the catalog shows that it has applied, or that it no longer can.
 
+use std::collections::BTreeSet;
+
 use serde_json::Value;
 use shoal_core::{Error, ErrorKind, Result};
 
+use crate::steps::SentRequest;
 use crate::{Change, CommitEnvironment, WritePlan};
 
 /// Marks the version of a view that a write created.
@@ -44,16 +47,41 @@ pub(crate) fn find_request_state(metadata: &Value, sequence_number: i64) -> Requ
     }
 }
 
-fn has_snapshot_with(metadata: &Value, key: &str, value: u64) -> bool {
+/// Returns whether no snapshot with `sequence_number` or a later one has expired.
+pub(crate) fn has_all_snapshots_from(metadata: &Value, sequence_number: i64) -> bool {
+    let snapshots = metadata["snapshots"].as_array().into_iter().flatten();
+    let numbers = BTreeSet::from_iter(snapshots.filter_map(|it| it["sequence-number"].as_i64()));
+    (sequence_number..find_next_sequence_number(metadata)).all(|it| numbers.contains(&it))
+}
+
+pub(crate) fn has_snapshot_with(metadata: &Value, key: &str, value: u64) -> bool {
     metadata["snapshots"].as_array().into_iter().flatten().any(|it| it[key] == value)
 }
 
-/// `has_sent` is whether a request of the write may have reached the catalog. Also returns the table
-/// that `plan` updates, if it still exists.
+/// Returns the UUID of the object that `requests` may have changed before it got another name.
+fn find_movable_uuid<'a>(plan: &'a WritePlan, requests: &[SentRequest]) -> Option<&'a str> {
+    let has_refusal = requests.iter().any(|it| it.refusal.is_some());
+    match &plan.change {
+        Change::CreateTable { staged, .. }
+            if requests.iter().any(|it| it.refusal == Some(ErrorKind::WriteConflict)) =>
+        {
+            staged["table-uuid"].as_str()
+        }
+        Change::UpdateTable { uuid, .. } | Change::PutView { uuid: Some(uuid), .. }
+            if has_refusal =>
+        {
+            Some(uuid)
+        }
+        Change::Drop { uuid } if !requests.is_empty() => Some(uuid),
+        _ => None,
+    }
+}
+
+/// Also returns the table that `plan` updates, if it still exists.
 pub(crate) async fn observe_catalog<E: CommitEnvironment>(
     environment: &E,
     plan: &WritePlan,
-    has_sent: bool,
+    requests: &[SentRequest],
 ) -> Result<(Observation<E::Object>, Option<E::Object>)> {
     let WritePlan { namespace, name, .. } = plan;
     let create_error = |kind, text: &str| {
@@ -71,18 +99,25 @@ pub(crate) async fn observe_catalog<E: CommitEnvironment>(
         _ => environment.load_object(namespace, name).await?,
     };
     let has_uuid = |uuid: &str| object.as_ref().is_some_and(|it| E::describe_object(it).0 == uuid);
-    let mut table = None;
+    let renamed = match find_movable_uuid(plan, requests) {
+        Some(uuid) if !has_uuid(uuid) => environment.find_object(namespace, uuid).await?,
+        _ => None,
+    };
+    let (has_sent, mut table) = (!requests.is_empty(), None);
+    let has_key = |object: &E::Object| {
+        plan.key.as_ref().is_some_and(|it| it.is_committed(E::describe_object(object).1))
+    };
     let observation = match &plan.change {
         Change::CreateTable { staged, .. }
-            if has_uuid(staged["table-uuid"].as_str().unwrap_or_default()) =>
+            if renamed.is_some() || has_uuid(staged["table-uuid"].as_str().unwrap_or_default()) =>
         {
             Observation::Applied
         }
         Change::UpdateTable { uuid, expected_fields, .. } => {
-            table = object.clone().filter(|_| has_uuid(uuid));
+            table = object.clone().filter(|_| has_uuid(uuid)).or(renamed);
             let has_snapshot = |it: &E::Object| {
                 let find = |key| has_snapshot_with(E::describe_object(it).1, key, plan.id);
-                find("snapshot-id") || find("parent-snapshot-id")
+                find("snapshot-id") || find("parent-snapshot-id") || has_key(it)
             };
             let is_unchanged = |it: &E::Object| {
                 expected_fields
@@ -93,14 +128,18 @@ pub(crate) async fn observe_catalog<E: CommitEnvironment>(
             };
             match &table {
                 Some(table) if has_snapshot(table) => Observation::Applied,
-                Some(table) if is_unchanged(table) => Observation::Possible(object),
+                Some(table) if has_uuid(uuid) && is_unchanged(table) => {
+                    Observation::Possible(object)
+                }
                 _ => report_change(),
             }
         }
         Change::PutView { uuid, .. } => {
             let write_id = plan.id.to_string();
-            let versions =
-                object.iter().flat_map(|it| E::describe_object(it).1["versions"].as_array());
+            let versions = object
+                .iter()
+                .chain(&renamed)
+                .flat_map(|it| E::describe_object(it).1["versions"].as_array());
             if versions.flatten().any(|it| it["summary"][WRITE_ID_KEY] == write_id) {
                 Observation::Applied
             } else if object.as_ref().map(|it| E::describe_object(it).0) == uuid.as_deref() {
@@ -122,7 +161,7 @@ pub(crate) async fn observe_catalog<E: CommitEnvironment>(
                 _ => Observation::Possible(object),
             }
         }
-        Change::Drop { .. } if has_sent => Observation::Applied,
+        Change::Drop { .. } if has_sent && renamed.is_none() => Observation::Applied,
         Change::Rename { uuid, namespace, name } if has_sent => {
             match environment.load_object(namespace, name).await? {
                 Some(renamed) if E::describe_object(&renamed).0 == uuid => Observation::Applied,

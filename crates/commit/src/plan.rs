@@ -17,6 +17,9 @@ pub struct WritePlan {
     pub change: Change,
     /// `None` if no row is written.
     pub layout: Option<FileLayout>,
+    /// The commit sets it, if the write has an idempotency key.
+    #[serde(default)]
+    pub key: Option<crate::KeyRecord>,
 }
 
 /// Each `uuid` is that of the object that the statement found.
@@ -33,6 +36,9 @@ pub enum Change {
         uuid: String,
         expected_fields: Value,
         keeps_rows: bool,
+        /// Set if a replacement has read the table's rows: their snapshot, or -1 if it had none.
+        #[serde(default)]
+        read_snapshot_id: Option<i64>,
         updates: Vec<Value>,
     },
     PutView {

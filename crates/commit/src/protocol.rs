@@ -4,20 +4,28 @@
 //! the write. A node records each request before it sends it, and only that node sends it. The last step
 //! is the outcome, and it is a failure only if no recorded request has applied or still can.
 
-use std::collections::BTreeSet;
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use futures::future::{Either, select};
 use shoal_core::{Error, ErrorKind, QueryId, Result};
-use shoal_ledger::{Ledger, Lookup, QueryHeader, StoreTime};
+use shoal_ledger::{Ledger, Lookup, QueryHeader, StoreTime, report_copied_write};
 
+use crate::authority::{Authority, find_authority};
 use crate::observation::{Observation, RequestState, find_request_state, observe_catalog};
-use crate::{Change, CommitEnvironment, Reply, WritePlan, find_next_sequence_number};
+use crate::steps::{History, SentRequest, Step, decode_files, encode_files};
+use crate::unused_files::delete_files;
+use crate::{Change, CommitEnvironment, KeyRecord, Reply, WritePlan, find_next_sequence_number};
 
 /// After this time from the first step, no request is sent, and the outcome is recorded.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
 /// A node leaves another's request this long for its reply.
 const REPLY_WAIT: Duration = Duration::from_secs(3);
+/// A query that is unknown for this long has expired, or was never accepted.
+const ACCEPT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The least timeout of a call to the catalog, for a query that is about to expire.
+const MIN_CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -29,73 +37,11 @@ pub struct CommittedWrite<File> {
     pub files: Vec<File>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-enum Step {
-    /// As the first step: the write never commits. It has the directory of the write's files.
-    Aborted(Option<String>),
-    /// As the first step. `files` are encoded with postcard, since JSON has no NaN.
-    Committing { plan: Box<WritePlan>, files: String, started_at: StoreTime },
-    /// `nonce` makes it the step of one node, which then sends one request.
-    Request { nonce: u64, sequence_number: Option<i64> },
-    /// The request of this step has not applied and never will.
-    Rejection { step_index: usize, error: Error },
-    /// The last step.
-    Ended(Result<()>),
-}
-
-/// The steps that one node has seen.
-struct History<'a> {
-    ledger: &'a Ledger,
-    query_id: QueryId,
-    steps: Vec<Step>,
-}
-
-impl History<'_> {
-    async fn read_steps(&mut self) -> Result<()> {
-        while !matches!(self.steps.last(), Some(Step::Aborted(_) | Step::Ended(_)))
-            && let Some(step) = self.ledger.read_write_step(self.query_id, self.steps.len()).await?
-        {
-            self.steps.push(step);
-        }
-        Ok(())
-    }
-
-    /// Returns `false` if another node's step came first.
-    async fn append_step(&mut self, step: Step) -> Result<bool> {
-        let other = self.ledger.create_write_step(self.query_id, self.steps.len(), &step).await?;
-        let is_own = other.is_none();
-        self.steps.push(other.unwrap_or(step));
-        if !is_own {
-            self.read_steps().await?;
-        }
-        Ok(is_own)
-    }
-
-    /// Returns the sequence number of each request that is not known to be rejected.
-    fn list_unanswered_requests(&self) -> Vec<Option<i64>> {
-        let is_rejected = |index| {
-            self.steps
-                .iter()
-                .any(|it| matches!(it, Step::Rejection { step_index, .. } if *step_index == index))
-        };
-        let get_number = |(index, step): (usize, &Step)| match step {
-            Step::Request { sequence_number, .. } if !is_rejected(index) => Some(*sequence_number),
-            _ => None,
-        };
-        self.steps.iter().enumerate().filter_map(get_number).collect()
-    }
-
-    fn get_outcome(&self) -> Option<Result<()>> {
-        match self.steps.last()? {
-            Step::Ended(outcome) => Some(outcome.clone()),
-            _ => None,
-        }
-    }
-}
-
 /// One node's attempt to bring a committing write to its end.
 struct Commit<'a, E: CommitEnvironment> {
     environment: &'a E,
+    header: &'a QueryHeader,
+    authority: Authority,
     history: History<'a>,
     plan: WritePlan,
     files: Vec<E::File>,
@@ -103,6 +49,8 @@ struct Commit<'a, E: CommitEnvironment> {
     /// The uptime at which this node first saw the last step, and the number of steps then.
     progress: (Duration, usize),
     last_error: Option<Error>,
+    /// This node's last refused request, with its sequence number, until the next observation.
+    refused_request: Option<(i64, E::Request)>,
 }
 
 impl<E: CommitEnvironment> Commit<'_, E> {
@@ -132,50 +80,70 @@ impl<E: CommitEnvironment> Commit<'_, E> {
             return self.history.append_step(Step::Ended(Ok(()))).await;
         }
         let is_late = ledger.get_store_time() > self.deadline;
-        let requests = self.history.list_unanswered_requests();
-        let (observation, table) =
-            match observe_catalog(environment, &self.plan, !requests.is_empty()).await {
-                Ok(observed) => observed,
-                Err(error) => return self.handle_error(error, requests.is_empty(), is_late).await,
-            };
-        let states = Vec::from_iter(requests.iter().map(|number| {
-            table.as_ref().zip(*number).map_or(RequestState::Unknown, |(table, it)| {
-                find_request_state(E::describe_object(table).1, it)
-            })
+        let requests = self.history.list_sent_requests();
+        let can_write = self.authority == Authority::Write;
+        if can_write && !requests.is_empty() {
+            match apply_expiry(ledger, self.header, environment.settle_request(&self.plan)).await {
+                Ok(None) => {}
+                Ok(Some(Ok(()))) => return self.end_with_success(true).await,
+                Ok(Some(Err(error))) => {
+                    let pending_count = requests.iter().filter(|it| it.refusal.is_none()).count();
+                    return self.handle_error(error, pending_count <= 1, true).await;
+                }
+                Err(error) => return self.handle_error(error, false, is_late).await,
+            }
+        }
+        let observed = observe_catalog(environment, &self.plan, &requests);
+        let (observation, table) = match apply_expiry(ledger, self.header, observed).await {
+            Ok(observed) => observed,
+            Err(error) => return self.handle_error(error, requests.is_empty(), is_late).await,
+        };
+        if let Observation::Applied = observation {
+            return self.end_with_success(can_write && !requests.is_empty()).await;
+        }
+        let metadata = table.as_ref().map(|it| E::describe_object(it).1);
+        if let Some(((number, request), metadata)) = self.refused_request.take().zip(metadata)
+            && find_request_state(metadata, number) == RequestState::Overtaken
+        {
+            environment.discard_request(request).await;
+        }
+        let states = Vec::from_iter(requests.iter().map(|request| {
+            let SentRequest { sequence_number, refusal } = request;
+            let state =
+                metadata.zip(*sequence_number).map(|(it, number)| find_request_state(it, number));
+            match (state, refusal) {
+                // The catalog has refused it, and no object shows that it had applied before.
+                (None | Some(RequestState::Open), Some(_)) => RequestState::Overtaken,
+                (state, _) => state.unwrap_or(RequestState::Unknown),
+            }
         }));
         let is_settled = states.iter().all(|it| *it == RequestState::Overtaken);
         let base = match observation {
-            Observation::Applied => {
-                if !requests.is_empty()
-                    && let Err(error) = environment.announce_commit(&self.plan).await
-                {
-                    tracing::warn!(%error, "cannot tell other engines of a commit");
-                }
-                return self.history.append_step(Step::Ended(Ok(()))).await;
-            }
             Observation::Invalid(error) => {
                 return self.handle_error(error, is_settled, is_late).await;
             }
             Observation::Possible(base) => base,
+            Observation::Applied => unreachable!("the write has ended"),
         };
         if let Some(Step::Rejection { error, .. }) = self.history.steps.last()
             && (is_late || !error.kind.is_transient() && error.kind != ErrorKind::WriteConflict)
         {
             return self.handle_error(error.clone(), is_settled, is_late).await;
-        } else if is_late {
+        } else if is_late || self.authority == Authority::Unverified {
             let error = self.last_error.clone().unwrap_or_else(|| {
                 Error::new(ErrorKind::Unavailable, "the catalog has not confirmed it")
             });
             return self.handle_error(error, is_settled, true).await;
-        } else if states.contains(&RequestState::Unknown)
+        } else if !can_write
+            || states.contains(&RequestState::Unknown)
             || !is_settled && ledger.get_uptime() < self.progress.0 + REPLY_WAIT
         {
             // A second creation, drop or rename could apply to a later object of the same name.
             return Ok(false);
         }
-        let sequence_number =
-            table.as_ref().map(|it| find_next_sequence_number(E::describe_object(it).1));
-        let prepared = match environment.prepare_request(&self.plan, &self.files, base).await {
+        let sequence_number = metadata.map(find_next_sequence_number);
+        let preparation = environment.prepare_request(&self.plan, &self.files, base);
+        let prepared = match apply_expiry(ledger, self.header, preparation).await {
             Ok(prepared) => prepared,
             Err(error) => return self.handle_error(error, is_settled, false).await,
         };
@@ -186,22 +154,39 @@ impl<E: CommitEnvironment> Commit<'_, E> {
             return Ok(false);
         }
         // After a long pause, the steps may have expired, and this one be the only one again.
-        let reply = match ledger.get_store_time() > self.deadline + REPLY_WAIT {
-            true => Reply::Rejected(Error::new(ErrorKind::Unavailable, "the commit timed out")),
-            false => environment.send_request(&self.plan, prepared).await,
+        let reply = if ledger.get_store_time() > self.deadline + REPLY_WAIT {
+            Reply::NotSent(Error::new(ErrorKind::Unavailable, "the commit timed out"))
+        } else {
+            let send = async { Ok(environment.send_request(&self.plan, &prepared).await) };
+            apply_expiry(ledger, self.header, send).await.unwrap_or_else(Reply::Uncertain)
         };
-        let (step, should_wait) = match reply {
-            Reply::Applied => (Step::Ended(Ok(())), false),
-            Reply::Rejected(error) => (Step::Rejection { step_index, error }, true),
+        let step = match reply {
+            Reply::Applied => Step::Ended(Ok(())),
+            Reply::NotSent(error) => {
+                environment.discard_request(prepared).await;
+                Step::Rejection { step_index, error, is_unsent: true }
+            }
+            Reply::Refused(error) => {
+                self.refused_request = sequence_number.zip(Some(prepared));
+                Step::Rejection { step_index, error, is_unsent: false }
+            }
+            Reply::Uncertain(error) if error.kind == ErrorKind::UnknownOutcome => {
+                Step::Ended(Err(error))
+            }
             Reply::Uncertain(error) => {
                 self.last_error = Some(error);
                 return Ok(true);
             }
         };
-        while self.history.get_outcome().is_none()
-            && !self.history.append_step(step.clone()).await?
-        {}
-        Ok(!should_wait)
+        self.history.append_unless_ended(step).await?;
+        Ok(self.history.get_outcome().is_some())
+    }
+
+    async fn end_with_success(&mut self, should_announce: bool) -> Result<bool> {
+        if should_announce && let Err(error) = self.environment.announce_commit(&self.plan).await {
+            tracing::warn!(%error, "cannot tell other engines of a commit");
+        }
+        self.history.append_step(Step::Ended(Ok(()))).await
     }
 
     /// Ends the write with `error` if no request can apply (`is_settled`) and waiting cannot help.
@@ -211,7 +196,9 @@ impl<E: CommitEnvironment> Commit<'_, E> {
         is_settled: bool,
         is_late: bool,
     ) -> Result<bool> {
-        let outcome = if is_settled && (is_late || !error.kind.is_transient()) {
+        let outcome = if self.authority == Authority::Unverified {
+            report_copied_write(self.header)
+        } else if is_settled && (is_late || !error.kind.is_transient()) {
             error
         } else if is_late {
             let message = format!(
@@ -233,13 +220,18 @@ impl<E: CommitEnvironment> Commit<'_, E> {
 pub async fn commit_files<E: CommitEnvironment>(
     environment: &E,
     query_id: QueryId,
-    plan: WritePlan,
+    mut plan: WritePlan,
     files: Vec<E::File>,
 ) -> Result<CommittedWrite<E::File>> {
-    let started_at = wait_for_accept(environment.get_ledger(), query_id, plan.id).await?;
-    let files = hex::encode(postcard::to_stdvec(&files).map_err(report_encoding_error)?);
-    let first_step = Step::Committing { plan: plan.into(), files, started_at };
-    let outcome = finish_write(environment, query_id, first_step).await?;
+    let (header, started_at) = wait_for_accept(environment.get_ledger(), query_id, plan.id).await?;
+    let authority = find_authority(environment, &header).await?;
+    if authority == Authority::Unverified {
+        return Err(report_copied_write(&header));
+    }
+    plan.key = KeyRecord::from_header(&header);
+    let first_step =
+        Step::Committing { plan: plan.into(), files: encode_files(&files)?, started_at };
+    let outcome = finish_write(environment, &header, authority, first_step).await?;
     outcome.ok_or_else(|| Error::new(ErrorKind::WriteConflict, "the write has been aborted"))?
 }
 
@@ -253,34 +245,72 @@ pub async fn end_write<E: CommitEnvironment>(
     environment: &E,
     header: &QueryHeader,
 ) -> Result<Option<Result<CommittedWrite<E::File>>>> {
-    let directory_url = header.write.as_ref().and_then(|it| it.directory_url.clone());
-    finish_write(environment, header.query_id, Step::Aborted(directory_url)).await
+    let authority = find_authority(environment, header).await?;
+    let marker = header.write.as_ref().filter(|_| authority != Authority::Unverified);
+    let first_step = Step::Aborted(marker.and_then(|it| it.directory_url.clone()));
+    finish_write(environment, header, authority, first_step).await
 }
 
 /// Deletes the files that the attempts of a write have left, and that its table does not have.
 pub async fn delete_unused_files(
     environment: &impl CommitEnvironment,
-    query_id: QueryId,
+    header: &QueryHeader,
 ) -> Result<()> {
-    let mut history = History { ledger: environment.get_ledger(), query_id, steps: Vec::new() };
-    history.read_steps().await?;
-    delete_files(environment, &history).await
+    if let Some(marker) = &header.write
+        && find_authority(environment, header).await? == Authority::Write
+    {
+        let (ledger, query_id) = (environment.get_ledger(), header.query_id);
+        let mut history = History { ledger, query_id, steps: Vec::new() };
+        history.read_steps().await?;
+        delete_files(environment, marker, &history, true).await?;
+    }
+    Ok(())
+}
+
+/// Returns the time after which a manifest would be too late to store the write's outcome.
+fn find_expiry(header: &QueryHeader) -> StoreTime {
+    header.accepted_at + header.retention.unwrap_or(Duration::MAX)
+}
+
+/// Abandons `call` at [`find_expiry`] of `header`.
+async fn apply_expiry<T>(
+    ledger: &Ledger,
+    header: &QueryHeader,
+    call: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let timeout = find_expiry(header).measure_since(ledger.get_store_time());
+    let timeout = timeout.clamp(MIN_CALL_TIMEOUT, COMMIT_TIMEOUT);
+    match select(pin!(call), pin!(ledger.sleep(timeout))).await {
+        Either::Left((result, _)) => result,
+        Either::Right(_) => {
+            let message =
+                format!("the catalog or the table's store has not replied within {timeout:.0?}");
+            Err(Error::new(ErrorKind::Unavailable, message))
+        }
+    }
 }
 
 /// Tasks start before the accept record exists, and another plan's record may get the query's ID.
 ///
-/// Returns a time at which the query had not ended. The commit's deadline counts from it, so a node
+/// Also returns a time at which the query had not ended. The commit's deadline counts from it, so a node
 /// that is paused until the steps have expired sends no request.
-async fn wait_for_accept(ledger: &Ledger, query_id: QueryId, plan_id: u64) -> Result<StoreTime> {
+async fn wait_for_accept(
+    ledger: &Ledger,
+    query_id: QueryId,
+    plan_id: u64,
+) -> Result<(Arc<QueryHeader>, StoreTime)> {
+    let deadline = ledger.get_uptime() + ACCEPT_TIMEOUT;
     loop {
         let time = ledger.get_store_time();
         match ledger.look_up(query_id).await? {
-            Lookup::Unknown => ledger.sleep(5 * MIN_POLL_INTERVAL).await,
+            Lookup::Unknown if ledger.get_uptime() < deadline => {
+                ledger.sleep(5 * MIN_POLL_INTERVAL).await
+            }
             Lookup::Running(query)
                 if query.header.write.as_ref().is_some_and(|it| it.plan_id == plan_id) =>
             {
                 if ledger.confirm_binding(&query.header).await? {
-                    return Ok(time);
+                    return Ok((query.header, time));
                 }
                 let message = "the write's idempotency_key now belongs to a later submission";
                 return Err(Error::new(ErrorKind::WriteConflict, message));
@@ -299,21 +329,37 @@ async fn wait_for_accept(ledger: &Ledger, query_id: QueryId, plan_id: u64) -> Re
 /// aborts it, and otherwise its outcome.
 async fn finish_write<E: CommitEnvironment>(
     environment: &E,
-    query_id: QueryId,
+    header: &QueryHeader,
+    authority: Authority,
     first_step: Step,
 ) -> Result<Option<Result<CommittedWrite<E::File>>>> {
-    let mut history = History { ledger: environment.get_ledger(), query_id, steps: Vec::new() };
+    let ledger = environment.get_ledger();
+    let clean_up = async |history: &History<'_>| {
+        if let Some(marker) = header.write.as_ref().filter(|_| authority == Authority::Write) {
+            _ = apply_expiry(ledger, header, delete_files(environment, marker, history, false))
+                .await;
+        }
+    };
+    let mut history = History { ledger, query_id: header.query_id, steps: Vec::new() };
     history.append_step(first_step).await?;
     let Step::Committing { plan, files, started_at } = history.steps[0].clone() else {
-        _ = delete_files(environment, &history).await;
-        return Ok(None);
+        clean_up(&history).await;
+        return Ok((authority == Authority::Unverified).then(|| Err(report_copied_write(header))));
     };
-    let (files, deadline) = (decode_files::<E>(&files)?, started_at + COMMIT_TIMEOUT);
-    let progress = (history.ledger.get_uptime(), 0);
-    let mut commit =
-        Commit { environment, history, plan: *plan, files, deadline, progress, last_error: None };
+    let mut commit = Commit {
+        environment,
+        header,
+        authority,
+        history,
+        plan: *plan,
+        files: decode_files(&files)?,
+        deadline: find_expiry(header).min(started_at + COMMIT_TIMEOUT),
+        progress: (ledger.get_uptime(), 0),
+        last_error: None,
+        refused_request: None,
+    };
     let outcome = commit.run_to_end().await?;
-    _ = delete_files(environment, &commit.history).await;
+    clean_up(&commit.history).await;
     let Commit { plan: WritePlan { command, change, .. }, files, .. } = commit;
     Ok(Some(match (outcome, change) {
         (
@@ -322,38 +368,4 @@ async fn finish_write<E: CommitEnvironment>(
         ) => Ok(CommittedWrite { command, files: Vec::new() }),
         (outcome, _) => outcome.map(|()| CommittedWrite { command, files }),
     }))
-}
-
-/// Deletes the data files that the steps prove unused. While the outcome is open or unknown, that is none.
-async fn delete_files<E: CommitEnvironment>(environment: &E, history: &History<'_>) -> Result<()> {
-    let History { ledger, query_id, steps } = history;
-    let (directory_url, files) = match (steps.first(), steps.last()) {
-        (Some(Step::Aborted(Some(url))), _) => (url, Vec::new()),
-        (Some(Step::Committing { plan, files, .. }), Some(Step::Ended(outcome)))
-            if let Some(layout) = &plan.layout =>
-        {
-            match outcome {
-                Ok(()) => (&layout.directory_url, decode_files::<E>(files)?),
-                Err(error) if error.kind == ErrorKind::UnknownOutcome => return Ok(()),
-                Err(_) => (&layout.directory_url, Vec::new()),
-            }
-        }
-        _ => return Ok(()),
-    };
-    // Steps that replace expired ones may call a write failed, or name other files, although it has committed.
-    if !ledger.is_write_step_original(*query_id, steps.len() - 1).await? {
-        return Ok(());
-    }
-    let kept_names = files.iter().filter_map(|it| E::get_file_url(it).rsplit('/').next());
-    let plan = if let Step::Committing { plan, .. } = &steps[0] { Some(&**plan) } else { None };
-    environment.delete_files(plan, directory_url, &BTreeSet::from_iter(kept_names)).await
-}
-
-fn decode_files<E: CommitEnvironment>(text: &str) -> Result<Vec<E::File>> {
-    postcard::from_bytes(&hex::decode(text).map_err(report_encoding_error)?)
-        .map_err(report_encoding_error)
-}
-
-fn report_encoding_error(error: impl std::fmt::Display) -> Error {
-    Error::internal(format!("cannot encode or decode the files of a write: {error}"))
 }

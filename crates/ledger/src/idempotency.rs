@@ -21,6 +21,10 @@ use crate::{Ledger, Lookup, QueryHeader, StoreTime, keys, parse_log_days};
 /// A binding outlasts its retention by this, so that a key in regular use never repeats a name.
 pub(crate) const BINDING_MARGIN: Duration = Duration::from_secs(15 * 60);
 
+/// Generations restart at 0 once all bindings of a key are deleted, so a delayed deletion can hit
+/// a later binding. From this number on they are derived from a time, and never repeat.
+const MIN_UNIQUE_GENERATION: u64 = 1 << 32;
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Binding {
     query_id: QueryId,
@@ -34,7 +38,8 @@ struct Binding {
 /// Names one binding of an idempotency key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BindingName {
-    hash: QueryId,
+    /// The hash of the user and the key.
+    pub hash: QueryId,
     generation: u64,
 }
 
@@ -182,12 +187,33 @@ impl Ledger {
         };
         count_write("binding");
         let next_key = keys::format_binding(hash, generation + 1);
-        Ok(match self.store.create(&next_key, encode_record(&binding, &[])).await? {
-            Some(other) => {
-                decode_record::<Binding>(&next_key, &other)?.0.query_id == binding.query_id
+        if let Some(other) = self.store.create(&next_key, encode_record(&binding, &[])).await?
+            && decode_record::<Binding>(&next_key, &other)?.0.query_id != binding.query_id
+        {
+            return Ok(false);
+        }
+        Ok(generation >= MIN_UNIQUE_GENERATION
+            || self.bind_unique_generation(hash, binding).await?)
+    }
+
+    /// Copies `binding` to a generation that no earlier deletion names. Returns `false` if another
+    /// query has such a generation. Each writes before it lists, so at most one gets `true`.
+    async fn bind_unique_generation(&self, hash: QueryId, binding: Binding) -> Result<bool> {
+        count_write("binding");
+        let own_key = keys::format_binding(hash, MIN_UNIQUE_GENERATION + binding.bound_at.0);
+        self.store.create(&own_key, encode_record(&binding, &[])).await?;
+        for entry in self.store.list(&keys::format_binding_directory(hash)).await? {
+            if keys::get_file_name(&entry.key)
+                .parse()
+                .is_ok_and(|it: u64| it >= MIN_UNIQUE_GENERATION)
+                && let Some(other) = self.read_binding(&entry.key).await?
+                && other.query_id != binding.query_id
+                && !matches!(self.look_up(other.query_id).await?, Lookup::Unknown)
+            {
+                return Ok(false);
             }
-            None => true,
-        })
+        }
+        Ok(true)
     }
 
     /// Returns whether the binding at `object_key` may be deleted.

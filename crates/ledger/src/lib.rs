@@ -19,6 +19,7 @@ mod file_budget;
 mod full_store;
 mod grants;
 mod idempotency;
+mod identity;
 mod ids;
 mod keys;
 mod legacy;
@@ -48,6 +49,7 @@ use shoal_core::{Error, NodeId, QueryId};
 
 pub use collection::ManifestLog;
 pub use idempotency::IdempotencyKey;
+pub use identity::{ObjectIdentity, report_copied_write};
 pub use ids::{MAX_SHARED_MANIFESTS, Period, create_query_id, create_shared_ids, parse_log_days};
 pub use keys::CLUSTER as CLUSTER_KEY;
 pub use members::{MAX_CLOCK_SKEW, REGISTRATION_INTERVAL};
@@ -60,7 +62,7 @@ pub use results::{MAX_INLINE_BYTES, ResultChunk, ResultPart};
 pub use retention::MIN_RETENTION;
 pub use sessions::SessionVersion;
 pub use store::{ListEntry, PAGE_SIZE, RecordStore, StoredObject};
-pub use writes::{WriteMarker, WriteResolver};
+pub use writes::{WriteMarker, WriteResolver, WrittenTable};
 
 use crate::clock::StoreClock;
 use crate::file_budget::FileBudget;
@@ -82,6 +84,7 @@ pub struct Ledger {
     /// For the manifests that name result files. Each stays until the query has a manifest.
     result_fences: Mutex<BTreeMap<QueryId, Arc<WriteFence>>>,
     swept_directories: [SweptDirectory; 2],
+    membership_test: std::sync::OnceLock<identity::MembershipTest>,
     write_resolver: std::sync::OnceLock<std::sync::Weak<dyn WriteResolver>>,
 }
 
@@ -100,6 +103,7 @@ impl Ledger {
             written_files: Mutex::default(),
             result_fences: Mutex::default(),
             swept_directories: SweptDirectory::create_all(),
+            membership_test: Default::default(),
             write_resolver: Default::default(),
         }
     }

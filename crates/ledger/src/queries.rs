@@ -345,7 +345,7 @@ impl Ledger {
         let winner = self.observe_commit(self.write_manifest(manifest)).await?;
         let age = self.get_store_time().measure_since(winner.header.accepted_at);
         if age >= MIN_CHECKED_COMMIT_AGE && !self.is_commit_valid(&winner.header).await? {
-            return Err(report_unknown_query(query_id));
+            return Err(report_expired_query(&winner.header));
         }
         if winner.header.accepted_by != self.node_id
             || !matches!(winner.outcome, Outcome::Succeeded(_))
@@ -476,6 +476,16 @@ impl Ledger {
 pub fn report_unknown_query(query_id: QueryId) -> Error {
     let message = format!("query {query_id} was never accepted, or its retention period has ended");
     Error::new(ErrorKind::UnknownQuery, message)
+}
+
+/// A write may have committed although its query has expired.
+fn report_expired_query(header: &QueryHeader) -> Error {
+    let Some(write) = &header.write else { return report_unknown_query(header.query_id) };
+    let message = format!(
+        "it is unknown whether the write has committed, so check before you repeat it. Its query {} has expired. Its snapshot would have the ID {}",
+        header.query_id, write.plan_id
+    );
+    Error::new(ErrorKind::UnknownOutcome, message)
 }
 
 impl QueryHeader {

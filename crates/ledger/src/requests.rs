@@ -14,7 +14,7 @@ use shoal_retry::{RetryBudget, RetryPolicy, send_with_retries};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::write_fence::WriteFence;
-use crate::{ListEntry, PAGE_SIZE, RecordStore, StoreTime, StoredObject, keys};
+use crate::{ListEntry, ObjectIdentity, PAGE_SIZE, RecordStore, StoreTime, StoredObject, keys};
 
 /// An operation that has not succeeded after this time, plus its transfer time, fails.
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(8);
@@ -160,6 +160,11 @@ impl HedgedStore {
         self.create_policy()
             .run_measured(&self.read_latency, key, 0, || self.store.get_modification_time(key))
             .await
+    }
+
+    pub(crate) async fn get_identity(&self, key: &str) -> Result<Option<ObjectIdentity>> {
+        let get = || self.store.get_identity(key);
+        self.create_policy().run_measured(&self.read_latency, key, 0, get).await
     }
 
     /// Returns the latency of one read, or `timeout` if it fails or takes longer.

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use shoal_core::{Error, Result};
 
-use crate::StoreTime;
+use crate::{ObjectIdentity, StoreTime};
 
 /// The most keys that S3 lists or deletes in one request.
 pub const PAGE_SIZE: usize = 1000;
@@ -22,6 +22,13 @@ pub trait RecordStore: Send + Sync {
 
     /// Returns when the object was last written, or `None` if it does not exist.
     async fn get_modification_time(&self, key: &str) -> Result<Option<StoreTime>>;
+
+    /// Returns what distinguishes the object from its copies, or `None` if it does not exist.
+    async fn get_identity(&self, key: &str) -> Result<Option<ObjectIdentity>> {
+        let modified_at = self.get_modification_time(key).await?;
+        Ok(modified_at
+            .map(|it| ObjectIdentity { location: self.get_url(key), version: it.0.to_string() }))
+    }
 
     /// Writes the object unconditionally.
     async fn put(&self, key: &str, value: Bytes) -> Result<()>;

@@ -657,7 +657,7 @@ fn only_one_write_of_a_key_may_commit_after_a_stalled_submission() {
         let node = TestNode::start_first();
         let look_up_key = || block_on(node.ledger.look_up_key(KEY_HASH)).unwrap().0;
         let bind_write = |number, key: &mut IdempotencyKey| {
-            let write = Some(WriteMarker { plan_id: 1, directory_url: None, binding: None });
+            let write = Some(WriteMarker { plan_id: 1, ..WriteMarker::default() });
             let mut header = QueryHeader { write, ..node.create_header(number, Some(HOUR)) };
             let lookup = block_on(node.ledger.bind_key(key, &mut header)).unwrap();
             (header, lookup)

@@ -11,10 +11,10 @@ use shoal_core::{Error, ErrorKind, QueryId, Result};
 
 use crate::codec::{decode_record, encode_record};
 use crate::idempotency::BindingName;
-use crate::{Ledger, ListEntry, Manifest, Outcome, Period, QueryHeader, keys};
+use crate::{Ledger, ListEntry, Manifest, ObjectIdentity, Outcome, Period, QueryHeader, keys};
 
 /// Marks a query as a write.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteMarker {
     /// Differs between two plans of one query.
     pub plan_id: u64,
@@ -23,6 +23,29 @@ pub struct WriteMarker {
     /// [`Ledger::bind_key`] sets it, if the write has an idempotency key.
     #[serde(default)]
     pub binding: Option<BindingName>,
+    /// [`Ledger::read_identity`] at the node that planned the write.
+    #[serde(default)]
+    pub ledger_identity: Option<ObjectIdentity>,
+    /// The table that the files in `directory_url` are for.
+    #[serde(default)]
+    pub table: Option<WrittenTable>,
+}
+
+/// What a node needs in order to check whether a table has the files of a write.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WrittenTable {
+    /// Qualified by its catalog.
+    pub namespace: String,
+    /// Its name when the write was planned.
+    pub name: String,
+    /// Iceberg's `table-uuid`.
+    pub uuid: String,
+    /// The directory of the write's manifests.
+    pub metadata_url: String,
+    /// The least sequence number that the write's snapshot can have.
+    pub min_sequence_number: i64,
+    /// Whether the write creates the table.
+    pub is_new: bool,
 }
 
 /// What the ledger needs of the engine for writes.
@@ -32,7 +55,7 @@ pub trait WriteResolver: Send + Sync {
     async fn resolve_failure(&self, header: &QueryHeader, failure: Outcome) -> Result<Outcome>;
 
     /// Deletes the files that the write's attempts have left, and that its table does not have.
-    async fn delete_unused_files(&self, query_id: QueryId) -> Result<()>;
+    async fn delete_unused_files(&self, header: &QueryHeader) -> Result<()>;
 }
 
 impl Ledger {
@@ -98,8 +121,10 @@ impl Ledger {
         let first_steps =
             expired.iter().filter(|entry| entry.key.ends_with(keys::FIRST_WRITE_STEP_SUFFIX));
         for query_id in first_steps.filter_map(|entry| keys::parse_file_query_id(&entry.key)) {
-            if let Some(resolver) = self.get_write_resolver() {
-                _ = resolver.delete_unused_files(query_id).await;
+            if let Some(resolver) = self.get_write_resolver()
+                && let Ok(Some((manifest, _))) = self.read_manifest(query_id).await
+            {
+                _ = resolver.delete_unused_files(&manifest.header).await;
             }
         }
     }

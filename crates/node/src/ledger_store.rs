@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::future::ready;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -14,7 +15,9 @@ use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_ledger::{CLUSTER_KEY, ListEntry, PAGE_SIZE, RecordStore, StoreTime, StoredObject};
+use shoal_ledger::{
+    CLUSTER_KEY, ListEntry, ObjectIdentity, PAGE_SIZE, RecordStore, StoreTime, StoredObject,
+};
 use shoal_storage::{
     Storage, attribute_to_store, is_directory_bucket, is_failed_precondition, is_out_of_space,
 };
@@ -86,6 +89,20 @@ impl LedgerStore {
         task.await.map_err(|_| report_shutdown())
     }
 
+    /// Fails if a local ledger's parent directory is missing, as it is below an empty mount point. A
+    /// new ledger there would know none of the idempotency keys.
+    pub(crate) async fn check_parent_directory(&self) -> Result<()> {
+        let path = self.storage.find_local_path(&self.url);
+        let Some(parent) = path.as_ref().and_then(|it| it.parent()) else { return Ok(()) };
+        tokio::fs::metadata(parent).await.map(drop).map_err(|error| {
+            let message = format!(
+                "cannot use {}, the parent directory of --ledger: {error}. Mount it, or create it for a new ledger",
+                parent.display()
+            );
+            Error::new(ErrorKind::InvalidParameter, message)
+        })
+    }
+
     /// Fails if a local ledger has lost its cluster record. A file system that is no longer mounted
     /// would otherwise look like an empty ledger, and take writes below its mount point.
     async fn check_mount(&self) -> Result<()> {
@@ -152,6 +169,29 @@ impl RecordStore for LedgerStore {
         self.check_mount().await?;
         let object = convert_not_found(self.store.head(&self.resolve_key(key)).await)?;
         Ok(object.as_ref().map(get_modification_time))
+    }
+
+    async fn get_identity(&self, key: &str) -> Result<Option<ObjectIdentity>> {
+        self.check_mount().await?;
+        let url = self.get_url(key);
+        if let Some(path) = self.storage.find_local_path(&url) {
+            // No copy preserves `ctime`, and a restore may reuse the inode.
+            let read = tokio::fs::metadata(path);
+            let file = self.send_with_permit(&self.mount_check_permits, read).await?;
+            let file =
+                file.map_err(|it| Error::new(ErrorKind::Unavailable, format!("{url}: {it}")))?;
+            let version = format!("{} {}.{}", file.ino(), file.ctime(), file.ctime_nsec());
+            return Ok(Some(ObjectIdentity { location: String::new(), version }));
+        }
+        let object = convert_not_found(self.store.head(&self.resolve_key(key)).await)?;
+        let location = url.split_once("://").map_or(&*url, |it| it.1).to_owned();
+        Ok(object.map(|it| {
+            let e_tag = it.e_tag.as_deref().unwrap_or_default();
+            ObjectIdentity {
+                location,
+                version: format!("{} {e_tag}", get_modification_time(&it).0),
+            }
+        }))
     }
 
     async fn put(&self, key: &str, value: Bytes) -> Result<()> {

@@ -133,6 +133,9 @@ impl Node {
         )
         .await?;
         let ledger_store = Arc::new(LedgerStore::open(&storage, &options.ledger_url)?);
+        if options.allows_writes {
+            ledger_store.check_parent_directory().await?;
+        }
         let ledger = Ledger::new(id, ledger_store).with_hedging(is_hedging_enabled);
         let ledger = Arc::new(ledger.with_file_limit(options.result_storage_limit_bytes));
 
@@ -160,13 +163,21 @@ impl Node {
             transfer_threads.get_handle(),
         )
         .await?;
+        let members = cluster.clone();
+        ledger.set_membership_test(move |id| members.list_members().iter().any(|it| it.id == id));
         let catalog = Arc::new(catalog);
         resolve_dotted_grants(&catalog, &options.catalog_names).await;
         catalog.set_peers(Arc::new(LookupClient { node_id: id, cluster: cluster.clone() }));
         let scan = create_scan_context(&options, storage.clone(), catalog.get_damaged_files());
         let executor = create_executor(id, &options, scan.clone(), &cluster, Arc::clone(&ledger))?;
         let upload_runtime = analyst_threads.get_handle().clone();
-        let writer = Writer::new(catalog.clone(), ledger.clone(), storage.clone(), upload_runtime);
+        let writer = Writer::new(
+            catalog.clone(),
+            ledger.clone(),
+            storage.clone(),
+            upload_runtime,
+            options.allows_writes,
+        );
         executor.set_write_runner(writer.clone().create_runner());
         let crash_markers = CrashMarkers::new(id, Arc::clone(&ledger));
         let memory_guard = start_memory_guard(&options, &scan, &executor, crash_markers)

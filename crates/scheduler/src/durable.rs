@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shoal_core::{QueryGraph, QueryId, Result};
-use shoal_ledger::{Epoch, Ledger, Lookup, Manifest, Orphan, RunningQuery, SweepScope};
+use shoal_ledger::{
+    Epoch, Ledger, Lookup, Manifest, Orphan, Outcome, RunningQuery, SweepScope, report_copied_write,
+};
 
 use crate::lease_table::Checkpoint;
 use crate::{AcceptRule, Submission};
@@ -104,10 +106,16 @@ impl LedgerRequest {
             Request::LookUp(query_id, started_at) => {
                 Response::LookedUp(query_id, started_at, ledger.look_up(query_id).await)
             }
-            Request::TakeOver { query, epoch } => Response::TookOver(
-                query.header.query_id,
-                take_over(ledger, *query, epoch, admit_graph).await,
-            ),
+            Request::TakeOver { query, epoch } => {
+                let query_id = query.header.query_id;
+                match fail_copied_write(ledger, &query).await.transpose() {
+                    Some(result) => Response::Committed(query_id, result),
+                    None => Response::TookOver(
+                        query_id,
+                        take_over(ledger, *query, epoch, admit_graph).await,
+                    ),
+                }
+            }
             Request::Checkpoint {
                 query_id,
                 epoch_number,
@@ -165,6 +173,19 @@ impl Response {
         };
         Some(error.is_some_and(|error| error.kind.may_be_node_local()))
     }
+}
+
+/// Ends `query` if it is a write that another ledger may have accepted, so that none of its tasks runs.
+async fn fail_copied_write(ledger: &Ledger, query: &RunningQuery) -> Result<Option<Arc<Manifest>>> {
+    let header = &*query.header;
+    if header.write.is_none() || ledger.has_accepted_write(header).await? {
+        return Ok(None);
+    }
+    let outcome = Outcome::Failed(report_copied_write(header));
+    ledger
+        .commit(Manifest { header: header.clone(), driver: query.epoch.driver, outcome })
+        .await
+        .map(Some)
 }
 
 async fn take_over(

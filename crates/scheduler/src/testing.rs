@@ -20,6 +20,7 @@ pub(crate) fn get_start_time() -> Instant {
 
 pub(crate) fn create_peer(index: u64) -> Peer {
     Peer {
+        allows_writes: true,
         id: NodeId(index),
         placement_key: mix_bits(index),
         thread_count: 1,

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_ledger::{ListEntry, PAGE_SIZE, RecordStore, StoreTime, StoredObject};
+use shoal_ledger::{ListEntry, ObjectIdentity, PAGE_SIZE, RecordStore, StoreTime, StoredObject};
 
 use crate::timeline::Time;
 
@@ -131,6 +131,11 @@ impl StoreClient {
     }
 }
 
+/// The simulated ledger has the `version` `original`.
+pub(crate) fn create_ledger_identity(version: &str) -> ObjectIdentity {
+    ObjectIdentity { location: String::new(), version: version.to_owned() }
+}
+
 #[async_trait]
 impl RecordStore for StoreClient {
     async fn get(&self, key: &str) -> Result<Option<StoredObject>> {
@@ -139,6 +144,10 @@ impl RecordStore for StoreClient {
 
     async fn get_modification_time(&self, key: &str) -> Result<Option<StoreTime>> {
         Ok(self.get(key).await?.map(|object| object.modified_at))
+    }
+
+    async fn get_identity(&self, key: &str) -> Result<Option<ObjectIdentity>> {
+        self.get(key).await.map(|_| Some(create_ledger_identity("original")))
     }
 
     async fn put(&self, key: &str, value: Bytes) -> Result<()> {

@@ -178,6 +178,7 @@ impl World {
     fn start_process(&mut self, machine: usize) -> Result<(), String> {
         let id = NodeId(self.random.random());
         let peer = Peer {
+            allows_writes: true,
             id,
             placement_key: machine as u64 * 0x9e37_79b9,
             thread_count: self.random.random_range(1..=3),

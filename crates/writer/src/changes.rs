@@ -3,18 +3,24 @@
 use std::collections::BTreeSet;
 
 use async_trait::async_trait;
-use serde_json::Value;
-use shoal_catalog::{CatalogChange, CommitError, StoredObject};
-use shoal_commit::{Change, CommitEnvironment, Reply, WritePlan};
-use shoal_core::{Error, QueryId, Result};
-use shoal_ledger::{Ledger, Outcome, QueryHeader, WriteResolver};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde_json::{Value, json};
+use shoal_catalog::{CatalogChange, CommitError, CommitResult, StoredObject, find_item};
+use shoal_commit::{
+    Change, CommitEnvironment, FAILURE_MARKER_NAME, KEY_RECORD_KEY, Reply, WritePlan,
+};
+use shoal_core::{Error, ErrorKind, Result};
+use shoal_ledger::{Ledger, Outcome, QueryHeader, WriteResolver, WrittenTable};
 use shoal_storage::Storage;
 
 use crate::Writer;
 use crate::conflicts::check_history;
+use crate::manifests::{decode_manifest_list, decode_partitions};
 use crate::operators::{count_affected_rows, create_saved_result};
 use crate::snapshots::prepare_snapshot;
 use crate::written_files::DataFile;
+
+const MAX_CONCURRENT_DELETIONS: usize = 16;
 
 /// A request that is about to be sent.
 pub struct PreparedChange {
@@ -35,6 +41,10 @@ impl CommitEnvironment for Writer {
         &self.ledger
     }
 
+    fn allows_writes(&self) -> bool {
+        self.allows_writes
+    }
+
     fn draw_random_bits(&self) -> u64 {
         rand::random()
     }
@@ -49,6 +59,10 @@ impl CommitEnvironment for Writer {
 
     async fn load_object(&self, namespace: &str, name: &str) -> Result<Option<StoredObject>> {
         self.committer.load_object(namespace, name).await
+    }
+
+    async fn find_object(&self, namespace: &str, uuid: &str) -> Result<Option<StoredObject>> {
+        self.search_catalog(namespace, uuid).await
     }
 
     async fn has_namespace(&self, namespace: &str) -> Result<bool> {
@@ -88,8 +102,11 @@ impl CommitEnvironment for Writer {
         if let Some(changes) = &layout.row_changes {
             check_history(plan, metadata, changes.read_snapshot_id)?;
         }
+        if let Change::UpdateTable { read_snapshot_id: Some(id), .. } = plan.change {
+            check_history(plan, metadata, Some(id).filter(|it| *it != -1))?;
+        }
         let delete_files = self.assign_partitions(plan, metadata, delete_files).await?;
-        let snapshot = prepare_snapshot(
+        let mut snapshot = prepare_snapshot(
             &storage,
             metadata,
             plan.id as i64,
@@ -99,11 +116,15 @@ impl CommitEnvironment for Writer {
             keeps_rows,
         )
         .await?;
+        if let Some(key) = &plan.key {
+            snapshot.updates[0]["snapshot"]["summary"][KEY_RECORD_KEY] =
+                json!(key).to_string().into();
+        }
         updates.extend(snapshot.updates);
         Ok(PreparedChange { base, updates, urls: snapshot.urls, storage })
     }
 
-    async fn send_request(&self, plan: &WritePlan, prepared: PreparedChange) -> Reply {
+    async fn send_request(&self, plan: &WritePlan, prepared: &PreparedChange) -> Reply {
         let updates = prepared.updates.clone();
         let change = match (&plan.change, prepared.base.as_ref()) {
             (Change::CreateTable { staged, .. }, _) => {
@@ -115,21 +136,35 @@ impl CommitEnvironment for Writer {
             (Change::PutView { schema, version, .. }, base) => {
                 CatalogChange::PutView { base, schema, version }
             }
+            (Change::Drop { .. }, Some(base))
+                if self.committer.drops_unconditionally(&plan.namespace) =>
+            {
+                return convert_reply(self.send_guarded_drop(plan, base).await);
+            }
             (Change::Drop { .. }, Some(base)) => CatalogChange::Drop { base },
             (Change::Rename { namespace, name, .. }, Some(base)) => {
-                CatalogChange::Rename { base, namespace, name }
+                return convert_reply(self.send_rename(plan, base, (namespace, name)).await);
             }
             (Change::CreateNamespace { .. }, _) => CatalogChange::CreateNamespace,
             (Change::DropNamespace, _) => CatalogChange::DropNamespace,
-            _ => return Reply::Rejected(Error::internal("the write has no request to send")),
+            _ => return Reply::NotSent(Error::internal("the write has no request to send")),
         };
-        match self.committer.apply_change(&plan.namespace, &plan.name, change).await {
-            Ok(()) => Reply::Applied,
-            Err(CommitError::Uncertain(error)) => Reply::Uncertain(error),
-            Err(CommitError::Rejected(error)) => {
-                self.discard_request(prepared).await;
-                Reply::Rejected(error)
+        convert_reply(self.committer.apply_change(&plan.namespace, &plan.name, change).await)
+    }
+
+    async fn settle_request(&self, plan: &WritePlan) -> Result<Option<Result<()>>> {
+        let WritePlan { namespace, name, .. } = plan;
+        match &plan.change {
+            Change::Drop { uuid } if self.committer.drops_unconditionally(namespace) => {
+                self.finish_guarded_drop(plan, uuid).await
             }
+            Change::UpdateTable { .. }
+                if self.committer.revoke_stray_commit(namespace, name, plan.id).await? =>
+            {
+                let message = format!("{} was dropped during the statement", plan.format_name());
+                Ok(Some(Err(Error::new(ErrorKind::WriteConflict, message))))
+            }
+            _ => Ok(None),
         }
     }
 
@@ -139,27 +174,85 @@ impl CommitEnvironment for Writer {
         }
     }
 
-    async fn delete_files(
+    async fn list_files(&self, table: &WrittenTable, directory_url: &str) -> Result<Vec<String>> {
+        list_names(
+            &self.authorize_files(table).await?,
+            directory_url,
+            &[".parquet", FAILURE_MARKER_NAME],
+        )
+        .await
+    }
+
+    async fn has_manifests(&self, table: &WrittenTable) -> Result<bool> {
+        let storage = self.authorize_files(table).await?;
+        Ok(!list_names(&storage, &table.metadata_url, &[".avro"]).await?.is_empty())
+    }
+
+    async fn list_added_files(
         &self,
-        plan: Option<&WritePlan>,
-        directory_url: &str,
-        kept_names: &BTreeSet<&str>,
-    ) -> Result<()> {
-        let storage = match plan {
-            Some(plan) => self.authorize_write(plan).await?,
-            None => self.storage.clone(),
-        };
-        for object in storage.list_children(directory_url).await?.objects {
-            if let Some(name) = object
-                .location
-                .filename()
-                .filter(|it| it.ends_with(".parquet") && !kept_names.contains(it))
+        table: &WrittenTable,
+        object: &StoredObject,
+        snapshot_id: u64,
+    ) -> Result<BTreeSet<String>> {
+        let storage = self.authorize_files(table).await?;
+        let snapshot = find_item(&object.metadata["snapshots"], "snapshot-id", &snapshot_id.into());
+        let list_url = snapshot.and_then(|it| it["manifest-list"].as_str());
+        let list_url =
+            list_url.ok_or_else(|| Error::internal("a write's snapshot has no manifest list"))?;
+        let mut urls = BTreeSet::new();
+        for manifest in decode_manifest_list(list_url, &storage.read(list_url).await?)? {
+            if manifest.get_number("added_snapshot_id") == snapshot_id as i64
+                && manifest.has_live_files()
             {
-                storage.delete_object(&format!("{directory_url}/{name}")).await?;
+                let url = manifest.get_url();
+                urls.extend(
+                    decode_partitions(url, &storage.read(url).await?)?.into_iter().map(|it| it.0),
+                );
             }
         }
+        Ok(urls)
+    }
+
+    async fn write_failure_marker(&self, table: &WrittenTable, directory_url: &str) -> Result<()> {
+        let url = format!("{directory_url}/{FAILURE_MARKER_NAME}");
+        self.authorize_files(table).await?.write_object(&url, Default::default()).await
+    }
+
+    async fn delete_files(
+        &self,
+        table: &WrittenTable,
+        directory_url: &str,
+        names: &[String],
+    ) -> Result<()> {
+        let storage = &self.authorize_files(table).await?;
+        let urls = Vec::from_iter(names.iter().map(|name| format!("{directory_url}/{name}")));
+        let deletions =
+            stream::iter(urls).map(|url| async move { storage.delete_object(&url).await });
+        deletions.buffer_unordered(MAX_CONCURRENT_DELETIONS).try_collect::<()>().await?;
         self.storage.remove_empty_directory(directory_url).await;
         Ok(())
+    }
+}
+
+async fn list_names(
+    storage: &Storage,
+    directory_url: &str,
+    suffixes: &[&str],
+) -> Result<Vec<String>> {
+    let objects = storage.list_children(directory_url).await?.objects;
+    let names = objects.iter().filter_map(|it| it.location.filename());
+    Ok(names
+        .filter(|name| suffixes.iter().any(|it| name.ends_with(it)))
+        .map(String::from)
+        .collect())
+}
+
+fn convert_reply(result: CommitResult) -> Reply {
+    match result {
+        Ok(()) => Reply::Applied,
+        Err(CommitError::NotSent(error)) => Reply::NotSent(error),
+        Err(CommitError::Refused(error)) => Reply::Refused(error),
+        Err(CommitError::Uncertain(error)) => Reply::Uncertain(error),
     }
 }
 
@@ -176,7 +269,7 @@ impl WriteResolver for Writer {
         })
     }
 
-    async fn delete_unused_files(&self, query_id: QueryId) -> Result<()> {
-        shoal_commit::delete_unused_files(self, query_id).await
+    async fn delete_unused_files(&self, header: &QueryHeader) -> Result<()> {
+        shoal_commit::delete_unused_files(self, header).await
     }
 }

@@ -5,17 +5,23 @@
 //!   `row_changes` has the rows that a statement removes, and `conflicts` checks that it still may.
 //! - [`shoal_commit`] commits the winning attempts' files exactly once.
 //!   `changes` gives it each request to the catalog, and `snapshots` and `manifests` the content.
+//!   `removed_files` lists what a replacement removes, and `containers` rewrites other engines' Avro files.
+//!   `drops` guards the catalogs that drop by name alone, and `object_search` finds a renamed object.
 //! - `temporary` has the tables whose rows are in the ledger instead.
 //! - `operators` connects them to the executor, and `schemas` converts types.
 
 mod changes;
 mod columns;
 mod conflicts;
+mod containers;
 mod data_files;
+mod drops;
 mod manifests;
+mod object_search;
 mod operators;
 mod partitions;
 mod planning;
+mod removed_files;
 mod row_changes;
 mod schemas;
 mod snapshots;
@@ -28,7 +34,7 @@ use std::sync::Arc;
 use shoal_catalog::{Catalog, Committer};
 use shoal_commit::{Change, WritePlan};
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_ledger::{Ledger, WriteResolver};
+use shoal_ledger::{Ledger, WriteResolver, WrittenTable};
 use shoal_storage::Storage;
 use tokio::runtime::Handle;
 
@@ -46,6 +52,8 @@ pub struct Writer {
     storage: Storage,
     /// Signing a data file takes tens of milliseconds, which must delay no client.
     upload_runtime: Handle,
+    /// Without it, this node only learns and records the outcomes of writes.
+    allows_writes: bool,
 }
 
 impl Writer {
@@ -55,6 +63,7 @@ impl Writer {
         ledger: Arc<Ledger>,
         storage: Storage,
         upload_runtime: Handle,
+        allows_writes: bool,
     ) -> Arc<Self> {
         let writer = Arc::new(Self {
             committer: catalog.create_committer(),
@@ -62,6 +71,7 @@ impl Writer {
             ledger,
             storage,
             upload_runtime,
+            allows_writes,
         });
         writer
             .ledger
@@ -74,8 +84,24 @@ impl Writer {
         let (Change::UpdateTable { .. }, Some(layout)) = (&plan.change, &plan.layout) else {
             return Ok(self.storage.clone());
         };
-        let table_name = format!("{}.{}", plan.namespace, plan.name);
-        self.storage.authorize_table(&table_name, &format!("{}/", layout.metadata_url)).await?;
+        self.authorize_table(&plan.namespace, &plan.name, &layout.metadata_url).await
+    }
+
+    async fn authorize_files(&self, table: &WrittenTable) -> Result<Storage> {
+        match table.is_new {
+            true => Ok(self.storage.clone()),
+            false => self.authorize_table(&table.namespace, &table.name, &table.metadata_url).await,
+        }
+    }
+
+    async fn authorize_table(
+        &self,
+        namespace: &str,
+        name: &str,
+        metadata_url: &str,
+    ) -> Result<Storage> {
+        let table_name = format!("{namespace}.{name}");
+        self.storage.authorize_table(&table_name, &format!("{metadata_url}/")).await?;
         Ok(self.storage.for_table(Some(table_name.into())))
     }
 }

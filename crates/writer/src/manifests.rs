@@ -1,15 +1,15 @@
 //! Encodes the manifests and manifest lists of Iceberg's format 2.
 
+use apache_avro::Reader;
 use apache_avro::types::Value as Avro;
-use apache_avro::{Codec, DeflateSettings, Reader, Schema, Writer};
 use arrow::datatypes::DataType;
 use bytes::Bytes;
 use serde_json::{Value, json};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_scan::Constant;
 
+use crate::containers::Container;
 use crate::partitions::{PartitionField, Partitioner};
-use crate::report_encoding_error;
 use crate::schemas::parse_fields;
 use crate::statistics::{decode_decimal, encode_bound, find_extremes, is_nan};
 use crate::written_files::{ColumnMetrics, DataFile};
@@ -31,10 +31,38 @@ const LIST_FIELDS: [(&str, i32, &str, &str); 13] = [
     ("deleted_rows_count", 514, "long", ""),
 ];
 const ADDED_STATUS: i32 = 1;
-const DELETED_STATUS: i32 = 2;
+pub(crate) const DELETED_STATUS: i32 = 2;
 
 /// One entry of a manifest list.
 pub(crate) struct ManifestFile(Vec<(String, Avro)>);
+
+impl ManifestFile {
+    pub(crate) fn get_url(&self) -> &str {
+        match &self.0[0].1 {
+            Avro::String(url) => url,
+            _ => "",
+        }
+    }
+
+    /// Returns the integer field `name`, which must be among [`LIST_FIELDS`].
+    pub(crate) fn get_number(&self, name: &str) -> i64 {
+        match self.0.iter().find(|it| it.0 == name).map(|it| &it.1) {
+            Some(&Avro::Int(value)) => value.into(),
+            Some(&Avro::Long(value)) => value,
+            _ => 0,
+        }
+    }
+
+    /// Replaces the field `name`, which must be among [`LIST_FIELDS`].
+    pub(crate) fn set_field(&mut self, name: &str, value: impl Into<Avro>) {
+        self.0.iter_mut().find(|it| it.0 == name).expect("a manifest has the field").1 =
+            value.into();
+    }
+
+    pub(crate) fn has_live_files(&self) -> bool {
+        self.get_number("added_files_count") + self.get_number("existing_files_count") > 0
+    }
+}
 
 /// The ID and the sequence number of a snapshot.
 #[derive(Clone, Copy)]
@@ -134,8 +162,7 @@ pub(crate) fn decode_manifest_list(url: &str, content: &[u8]) -> Result<Vec<Mani
     let report_error = |cause: &dyn std::fmt::Display| {
         Error::new(ErrorKind::Corrupt, format!("cannot extend the manifest list {url}: {cause}"))
     };
-    let convert_entry = |entry: apache_avro::AvroResult<Avro>| {
-        let entry = entry.map_err(|it| report_error(&it))?;
+    let convert_entry = |entry: Avro| {
         let convert_field = |&(name, _, kind, old_name): &(&str, i32, &str, &str)| {
             let value = match (find_value(&entry, name).or(find_value(&entry, old_name)), name) {
                 (Some(Avro::Int(value)), _) if kind == "long" => Avro::Long((*value).into()),
@@ -169,7 +196,7 @@ pub(crate) fn decode_manifest_list(url: &str, content: &[u8]) -> Result<Vec<Mani
         fields.push(("partitions".to_owned(), create_option(summaries)));
         Ok(ManifestFile(fields))
     };
-    Reader::new(content).map_err(|it| report_error(&it))?.map(convert_entry).collect()
+    Container::decode(url, content)?.records.into_iter().map(convert_entry).collect()
 }
 
 /// Returns the URL and the partition of each live file in the manifest of any writer.
@@ -218,7 +245,7 @@ fn read_partition_value(value: &Avro) -> Option<Constant> {
 }
 
 /// Returns the field `name` of `record`, unless it is absent or NULL.
-fn find_value<'a>(record: &'a Avro, name: &str) -> Option<&'a Avro> {
+pub(crate) fn find_value<'a>(record: &'a Avro, name: &str) -> Option<&'a Avro> {
     let Avro::Record(fields) = record else { return None };
     match &fields.iter().find(|it| it.0 == name)?.1 {
         Avro::Union(_, value) => Some(&**value).filter(|it| **it != Avro::Null),
@@ -384,35 +411,13 @@ fn create_option(value: Option<Avro>) -> Avro {
     Avro::Union(value.is_some().into(), value.unwrap_or(Avro::Null).into())
 }
 
-/// The library would drop the attributes that Iceberg adds to logical types. So the header has `schema` as
-/// it is, and the library encodes the records by the underlying types.
 fn encode_container(
     schema: &Value,
     header: &[(&str, String)],
     records: impl Iterator<Item = Avro>,
 ) -> Result<Bytes> {
-    let encode = || -> apache_avro::AvroResult<_> {
-        let (marker, codec) =
-            (rand::random::<[u8; 16]>(), Codec::Deflate(DeflateSettings::default()));
-        let fixed = [
-            ("avro.schema", schema.to_string()),
-            ("avro.codec", "deflate".to_owned()),
-            ("format-version", "2".to_owned()),
-        ];
-        let metadata = header
-            .iter()
-            .chain(&fixed)
-            .map(|(key, value)| ((*key).to_owned(), Avro::Bytes(value.clone().into())));
-        let metadata_schema = Schema::parse(json!({"type": "map", "values": "bytes"}))?;
-        let metadata = apache_avro::writer::datum::GenericDatumWriter::builder(&metadata_schema)
-            .build()?
-            .write_value_to_vec(Avro::Map(metadata.collect()))?;
-        let plain_schema =
-            Schema::parse_str(&schema.to_string().replace("logicalType", "ignored"))?;
-        let start = [b"Obj\x01", &metadata[..], &marker].concat();
-        let mut writer = Writer::append_to_with_codec(&plain_schema, start, codec, marker)?;
-        writer.extend(records)?;
-        writer.into_inner()
-    };
-    encode().map(Bytes::from).map_err(report_encoding_error)
+    let fixed = [("avro.schema", schema.to_string()), ("format-version", "2".to_owned())];
+    let entries = header.iter().chain(&fixed);
+    let header = entries.map(|(key, value)| ((*key).to_owned(), Avro::Bytes(value.clone().into())));
+    Container { header: header.collect(), records: records.collect() }.encode()
 }

@@ -10,7 +10,7 @@ use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryConsumer;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use shoal_commit::{WritePlan, commit_files};
-use shoal_core::{Error, QueryId, Result};
+use shoal_core::{Error, ErrorKind, QueryId, Result};
 use shoal_ledger::SavedResult;
 use shoal_planner::{BatchStream, WriteOperator, WritePhase, WriteRunner};
 use shoal_sql::{COMMAND_METADATA_KEY, convert_error};
@@ -72,6 +72,11 @@ impl Writer {
                 return read_saved_rows(self, &operator.plan, input, schema);
             }
             WritePhase::HashPartitions => return hash_partitions(decode_plan()?, input, schema),
+            // A driver grants these to no such node. The error is transient, so the task moves.
+            WritePhase::WriteFiles | WritePhase::Commit if !self.allows_writes => {
+                let message = "a node without --allow-writes cannot run the task of a write";
+                return Err(Error::new(ErrorKind::Unavailable, message));
+            }
             WritePhase::WriteFiles => self.write_files(decode_plan()?, input, context).boxed(),
             WritePhase::Commit => self.commit_input(decode_plan()?, input, context).boxed(),
         };

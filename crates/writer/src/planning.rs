@@ -14,7 +14,7 @@ use shoal_core::{
     DEFAULT_CATALOG_ALIAS, Error, ErrorKind, Result, Snapshots, format_namespace,
     format_table_name, qualify_namespace, split_namespace,
 };
-use shoal_ledger::WriteMarker;
+use shoal_ledger::{WriteMarker, WrittenTable};
 use shoal_planner::{PlanRef, WriteOperator, WritePhase};
 use shoal_sql::{
     COLUMN_RULES_PROPERTY, Dialect, OnConflict, Session, TableDefinition, Write, WriteAction,
@@ -36,6 +36,7 @@ pub type SourceColumns<'a> = BoxFuture<'a, Result<SchemaRef>>;
 /// A write whose query is still to be planned.
 pub struct PreparedWrite {
     plan: WritePlan,
+    written_table: Option<WrittenTable>,
     /// The columns that the query's are converted to, or `None` if its rows are not needed.
     pub target_columns: Option<SchemaRef>,
     /// All columns of the table, if the write has files.
@@ -74,6 +75,10 @@ impl PreparedWrite {
                     .and_then(|it| it.parse().ok());
             }
         }
+        if let Change::UpdateTable { keeps_rows: false, read_snapshot_id, .. } = &mut plan.change {
+            let id = snapshots.get(&format_table_name(&plan.namespace, &plan.name));
+            *read_snapshot_id = id.map(|it| it.parse().unwrap_or(-1));
+        }
         let operator = WriteOperator {
             phase: WritePhase::Commit,
             is_partitioned: plan.layout.as_ref().is_some_and(|it| {
@@ -94,6 +99,8 @@ impl PreparedWrite {
     pub fn create_marker(&self) -> WriteMarker {
         WriteMarker {
             binding: None,
+            ledger_identity: None,
+            table: self.written_table.clone(),
             plan_id: self.plan.id,
             directory_url: self.plan.layout.as_ref().map(|it| it.directory_url.clone()),
         }
@@ -154,6 +161,21 @@ impl Target<'_> {
             field.as_ref().clone().with_name(names.get(index).unwrap_or(field.name()))
         };
         Ok(source.fields().iter().enumerate().map(rename).collect())
+    }
+
+    fn describe_written_table(&self, change: &Change, layout: &FileLayout) -> Option<WrittenTable> {
+        let (metadata, is_new) = match change {
+            Change::CreateTable { staged, .. } => (staged, true),
+            _ => (&self.existing.as_ref()?.metadata, false),
+        };
+        Some(WrittenTable {
+            namespace: self.namespace.clone(),
+            name: self.name.clone(),
+            uuid: metadata["table-uuid"].as_str()?.to_owned(),
+            metadata_url: layout.metadata_url.clone(),
+            min_sequence_number: shoal_commit::find_next_sequence_number(metadata),
+            is_new,
+        })
     }
 
     /// `metadata` supplies the directories.
@@ -255,6 +277,7 @@ impl Writer {
                     uuid: table.get_uuid().to_owned(),
                     expected_fields,
                     keeps_rows: has_rows,
+                    read_snapshot_id: None,
                     updates: Vec::new(),
                 }
             }
@@ -318,8 +341,11 @@ impl Writer {
         layout.as_ref().map(RowShaper::new).transpose()?;
         let table_columns = table_fields.map(|fields| Arc::new(Schema::new(fields)));
         let target_columns = input_columns.or(table_columns.clone()).filter(|_| has_rows);
+        let written_table =
+            layout.as_ref().and_then(|it| target.describe_written_table(&change, it));
         let Target { namespace, name, .. } = target;
         Ok(PreparedWrite {
+            written_table,
             plan: WritePlan {
                 id: plan_id,
                 command: write.get_command().to_owned(),
@@ -327,6 +353,7 @@ impl Writer {
                 name,
                 change,
                 layout,
+                key: None,
             },
             target_columns,
             table_columns,
@@ -517,6 +544,7 @@ fn plan_replacement(
         uuid: table.get_uuid().to_owned(),
         expected_fields,
         keeps_rows: false,
+        read_snapshot_id: None,
         updates,
     };
     Ok((change, target.create_layout(metadata, &schema, &spec)))

@@ -12,8 +12,9 @@ use uuid::Uuid;
 
 use crate::create_unsupported_error;
 use crate::manifests::{
-    SnapshotVersion, decode_manifest_list, encode_manifest, encode_manifest_list,
+    ManifestFile, SnapshotVersion, decode_manifest_list, encode_manifest, encode_manifest_list,
 };
+use crate::removed_files::{sum_removals, write_removals};
 use crate::written_files::DataFile;
 
 /// Readers plan with one manifest in a task or in memory.
@@ -65,11 +66,21 @@ pub(crate) async fn prepare_snapshot(
         return Err(create_unsupported_error("a table whose current snapshot is missing"));
     }
     let kept_parent = parent.filter(|_| keeps_rows);
-    if let Some(parent) = kept_parent {
+    let mut removed_totals = Vec::new();
+    if let Some(parent) = parent {
         let url = parent["manifest-list"]
             .as_str()
             .ok_or_else(|| create_unsupported_error("after a snapshot without a manifest list"))?;
-        manifests.extend(decode_manifest_list(url, &storage.read(url).await?)?);
+        let mut inherited = decode_manifest_list(url, &storage.read(url).await?)?;
+        inherited.retain(ManifestFile::has_live_files);
+        if !keeps_rows {
+            // SeaweedFS's table buckets accept only the names that Java gives its manifests.
+            let url_prefix = format!("{}/{}-m", layout.metadata_url, Uuid::new_v4());
+            inherited = write_removals(storage, inherited, &url_prefix, version).await?;
+            urls.extend(inherited.iter().map(|it| it.get_url().to_owned()));
+            removed_totals = sum_removals(&inherited);
+        }
+        manifests.extend(inherited);
     }
     let list_url = format!("{}/snap-{id}-1-{attempt_id}.avro", layout.metadata_url);
     storage.write_object(&list_url, encode_manifest_list(manifests, version, parent_id)?).await?;
@@ -89,6 +100,9 @@ pub(crate) async fn prepare_snapshot(
         "schema-id": layout.schema["schema-id"],
         "summary": create_summary(operation, kept_parent, files, &delete_files),
     });
+    for (key, total) in removed_totals {
+        snapshot["summary"][key] = total.to_string().into();
+    }
     if let Some(parent_id) = parent_id {
         snapshot["parent-snapshot-id"] = parent_id.into();
     }

@@ -20,6 +20,7 @@ class WritableRestServer(RestServer):
         namespace = f"{root}/namespaces/<namespace>"
         app.get(namespace)(self._load_namespace)
         app.post(f"{namespace}/tables/<name>")(self._commit_table)
+        app.delete(f"{namespace}/tables/<name>")(self._drop_table)
         app.post(f"{root}/tables/rename")(self._rename_table)
         app.post(f"{namespace}/views")(self._create_view)
         app.post(f"{namespace}/views/<name>")(self._replace_view)
@@ -36,6 +37,10 @@ class WritableRestServer(RestServer):
         table = self._catalog.load_table((namespace, name))
         response = self._catalog.commit_table(table, commit.requirements, commit.updates)
         return json.loads(response.model_dump_json())
+
+    def _drop_table(self, namespace: str, name: str):
+        self._catalog.drop_table((namespace, name))
+        return "", 204
 
     def _rename_table(self):
         self._catalog.rename_table(*_parse_renaming())

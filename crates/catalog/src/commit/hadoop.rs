@@ -1,12 +1,20 @@
 //! Commits to a warehouse in the Hadoop layout, by a conditional create of the next `vN.metadata.json`.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
+use bytes::Bytes;
+use futures::try_join;
 use object_store::PutMode;
 use serde_json::Value;
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_storage::{Storage, classify_error};
+use shoal_storage::{Storage, classify_error, is_failed_precondition};
+use tokio::sync::OnceCell;
+use tokio::time::timeout;
+use uuid::Uuid;
 
-use super::documents::apply_updates;
+use super::documents::{apply_updates, find_item};
+use super::pending_renames::PendingRenames;
 use super::{
     CatalogChange, CommitError, CommitResult, Committer, StoredObject, parse_stored_document,
     refuse_change,
@@ -15,12 +23,69 @@ use crate::ObjectKind;
 use crate::hadoop::{MetadataDirectory, report_deletion};
 
 const CATALOG_NAME: &str = "a warehouse in the Hadoop layout";
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_ANNOUNCEMENT_COUNT: usize = 8;
 
 pub(crate) struct HadoopCommitter {
     /// Has no trailing slash.
-    pub url: String,
-    pub storage: Storage,
+    url: String,
+    storage: Storage,
+    /// Set once the store has refused a second conditional create of one object.
+    is_store_verified: OnceCell<()>,
+    pending_renames: PendingRenames,
+}
+
+impl HadoopCommitter {
+    pub(crate) fn new(url: String, storage: Storage) -> Self {
+        Self {
+            url,
+            storage,
+            is_store_verified: OnceCell::new(),
+            pending_renames: PendingRenames::default(),
+        }
+    }
+
+    /// The outer error is a timeout.
+    async fn create_object(&self, url: &str, content: Bytes) -> Result<object_store::Result<()>> {
+        let (store, path) = self.storage.resolve(url)?;
+        let create = store.put_opts(&path, content.into(), PutMode::Create.into());
+        let reply = timeout(REQUEST_TIMEOUT, create).await.map_err(|_| {
+            Error::new(
+                ErrorKind::Unavailable,
+                format!("{url}: no response within {REQUEST_TIMEOUT:?}"),
+            )
+        })?;
+        Ok(reply.map(drop))
+    }
+
+    /// Fails unless the store of `directory_url` enforces conditional creates.
+    async fn verify_store(&self, directory_url: &str) -> Result<()> {
+        let url = format!("{directory_url}/_shoal-probe-{}", Uuid::new_v4());
+        self.storage.write_object(&url, "1".into()).await?;
+        let reply = self.create_object(&url, "2".into()).await;
+        _ = self.storage.delete_object(&url).await;
+        match reply? {
+            Err(error) if is_failed_precondition(&error) => Ok(()),
+            Err(error) => Err(convert_create_error(error)),
+            Ok(()) => {
+                let message = format!(
+                    "the store of {} overwrote an object despite If-None-Match, so concurrent commits would be lost; use a REST or SQL catalog",
+                    self.url
+                );
+                Err(Error::new(ErrorKind::Unsupported, message))
+            }
+        }
+    }
+}
+
+/// S3's 409 only reports a concurrent request, which may be a proxy's copy of the same one.
+fn convert_create_error(error: object_store::Error) -> Error {
+    match error {
+        object_store::Error::AlreadyExists { .. } => {
+            Error::new(ErrorKind::Unavailable, "the store has a concurrent request for the object")
+        }
+        error => classify_error(error),
+    }
 }
 
 #[async_trait]
@@ -38,6 +103,8 @@ impl Committer for HadoopCommitter {
             return Err(Error::new(ErrorKind::Unsupported, message));
         }
         let Some(listed) = listing.current else { return Ok(None) };
+        let metadata_url = format!("{}/{namespace}/{name}/metadata", self.url);
+        self.pending_renames.wait_for_renames(&self.storage, &metadata_url).await?;
         let (file, content) =
             directory.read_file(&listed).await?.ok_or_else(|| report_deletion(&listed.url))?;
         let metadata = parse_stored_document(&self.storage, &file.url, &content)?;
@@ -57,6 +124,48 @@ impl Committer for HadoopCommitter {
 
     fn reads_directories(&self, _: &str) -> bool {
         true
+    }
+
+    fn drops_unconditionally(&self, _: &str) -> bool {
+        false
+    }
+
+    /// A conditional create cannot require that the base still exists. Deleting the directory drops a
+    /// table, so a late version would revive it without its files, or hide the next table of its name.
+    async fn revoke_stray_commit(
+        &self,
+        namespace: &str,
+        name: &str,
+        snapshot_id: u64,
+    ) -> Result<bool> {
+        let url = format!("{}/{namespace}/{name}", self.url);
+        let directory = MetadataDirectory::new(self.storage.clone(), &url);
+        let listed = directory.list_latest_files().await?.current;
+        let Some(listed) = listed.filter(|it| it.version > 1) else { return Ok(false) };
+        let read_document = async |url: &str| {
+            let content = self.storage.read_optional(url).await?;
+            content.map(|it| parse_stored_document(&self.storage, url, &it)).transpose()
+        };
+        let base_url = format!("{url}/metadata/v{}.metadata.json", listed.version - 1);
+        let (current, base) = try_join!(read_document(&listed.url), read_document(&base_url))?;
+        let Some(current) = current.filter(|it| it["current-snapshot-id"] == snapshot_id) else {
+            return Ok(false);
+        };
+        let is_stray = match base {
+            Some(base) => base["table-uuid"] != current["table-uuid"],
+            // A cleanup may delete the base, but not the current manifest list.
+            None => {
+                let snapshot = find_item(&current["snapshots"], "snapshot-id", &snapshot_id.into());
+                match snapshot.and_then(|it| it["manifest-list"].as_str()) {
+                    Some(list_url) => self.storage.head_optional(list_url).await?.is_none(),
+                    None => false,
+                }
+            }
+        };
+        if is_stray {
+            self.storage.delete_object(&listed.url).await?;
+        }
+        Ok(is_stray)
     }
 
     /// pyiceberg and DuckDB read only the hint. A slower node may overwrite it, and then sees that.
@@ -101,12 +210,19 @@ impl Committer for HadoopCommitter {
             _ => return Err(refuse_change(CATALOG_NAME, "drop or rename")),
         };
         let directory = format!("{}/{namespace}/{name}/metadata", self.url);
-        let (store, path) =
-            self.storage.resolve(&format!("{directory}/v{version}.metadata.json"))?;
-        match store.put_opts(&path, metadata.to_string().into(), PutMode::Create.into()).await {
-            Ok(_) => {}
-            Err(object_store::Error::AlreadyExists { .. }) => {
+        self.is_store_verified.get_or_try_init(|| self.verify_store(&directory)).await?;
+        let url = format!("{directory}/v{version}.metadata.json");
+        match self
+            .create_object(&url, metadata.to_string().into())
+            .await
+            .map_err(CommitError::Uncertain)?
+        {
+            Ok(()) => {}
+            Err(error) if is_failed_precondition(&error) => {
                 return Err(CommitError::create_conflict());
+            }
+            Err(error @ object_store::Error::AlreadyExists { .. }) => {
+                return Err(CommitError::Refused(convert_create_error(error)));
             }
             Err(error) => return Err(CommitError::from_reply(classify_error(error))),
         }

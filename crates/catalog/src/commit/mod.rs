@@ -3,6 +3,7 @@
 
 mod documents;
 mod hadoop;
+mod pending_renames;
 mod pointers;
 mod router;
 
@@ -60,28 +61,41 @@ pub enum CatalogChange<'a> {
 /// Why a change is not known to have applied.
 #[derive(Debug)]
 pub enum CommitError {
-    /// It has not applied and never will. [`ErrorKind::WriteConflict`] means that its base is outdated.
-    Rejected(Error),
+    /// It has failed before the catalog got it.
+    NotSent(Error),
+    /// The catalog has refused it. A proxy may have repeated it, so it may have applied before.
+    /// [`ErrorKind::WriteConflict`] means that its base is outdated.
+    Refused(Error),
     /// It may have applied, or may still.
     Uncertain(Error),
 }
 
-/// An error before the request is sent rejects the change.
+/// For an error before the request is sent.
 impl From<Error> for CommitError {
     fn from(error: Error) -> Self {
-        Self::Rejected(error)
+        Self::NotSent(error)
     }
 }
 
 impl CommitError {
     /// For the error of the request itself.
     pub(crate) fn from_reply(error: Error) -> Self {
-        if error.kind.is_transient() { Self::Uncertain(error) } else { Self::Rejected(error) }
+        if error.kind.is_transient() { Self::Uncertain(error) } else { Self::Refused(error) }
     }
 
     pub(crate) fn create_conflict() -> Self {
-        Self::Rejected(Error::new(ErrorKind::WriteConflict, "another commit came first"))
+        Self::Refused(report_outdated_base())
     }
+
+    /// Returns the error, whatever it means for the change.
+    pub fn into_error(self) -> Error {
+        let (Self::NotSent(error) | Self::Refused(error) | Self::Uncertain(error)) = self;
+        error
+    }
+}
+
+pub(crate) fn report_outdated_base() -> Error {
+    Error::new(ErrorKind::WriteConflict, "another commit came first")
 }
 
 /// The outcome of [`Committer::apply_change`].
@@ -103,6 +117,22 @@ pub trait Committer: Send + Sync {
     /// Returns whether each file in a new table's directory would be read as a table of its own.
     fn reads_directories(&self, _namespace: &str) -> bool {
         false
+    }
+
+    /// Returns whether [`CatalogChange::Drop`] can remove an object that has taken the name of its base.
+    fn drops_unconditionally(&self, _namespace: &str) -> bool {
+        true
+    }
+
+    /// Removes the current version if it has the snapshot `snapshot_id`, and was stored after its
+    /// table had been deleted. Returns whether it did.
+    async fn revoke_stray_commit(
+        &self,
+        _namespace: &str,
+        _name: &str,
+        _snapshot_id: u64,
+    ) -> Result<bool> {
+        Ok(false)
     }
 
     /// Tells other readers of a commit that is known to have applied.

@@ -35,6 +35,11 @@ pub(crate) trait PointerStore: Send + Sync {
         None
     }
 
+    /// See [`Committer::drops_unconditionally`].
+    fn drops_unconditionally(&self) -> bool {
+        true
+    }
+
     /// Replaces `base`, or creates the name if that is `None`.
     async fn swap_pointer(
         &self,
@@ -77,6 +82,13 @@ impl PointerCommitter {
     }
 }
 
+/// Returns the metadata file that has replaced `url`, if the log of `current` shows it.
+fn find_successor<'a>(current: &'a StoredObject, url: &str) -> Option<&'a str> {
+    let log = current.metadata["metadata-log"].as_array()?;
+    let urls = log.iter().filter_map(|it| it["metadata-file"].as_str()).chain([&*current.url]);
+    urls.skip_while(|it| *it != url).nth(1)
+}
+
 #[async_trait]
 impl Committer for PointerCommitter {
     async fn load_object(&self, namespace: &str, name: &str) -> Result<Option<StoredObject>> {
@@ -90,6 +102,10 @@ impl Committer for PointerCommitter {
 
     async fn has_namespace(&self, namespace: &str) -> Result<bool> {
         Ok(self.store.find_namespace(namespace).await?.is_some())
+    }
+
+    fn drops_unconditionally(&self, _: &str) -> bool {
+        self.store.drops_unconditionally()
     }
 
     async fn stage_table(&self, namespace: &str, name: &str, mut draft: Value) -> Result<Value> {
@@ -132,7 +148,17 @@ impl Committer for PointerCommitter {
         self.storage.write_object(&url, metadata.to_string().into()).await?;
         let next = StoredObject { kind, metadata, url, token: Value::Null };
         let outcome = self.store.swap_pointer(namespace, name, base, &next).await;
-        if let Err(CommitError::Rejected(_)) = outcome {
+        let is_unused = match (&outcome, base) {
+            (Err(CommitError::NotSent(_)), _) => true,
+            (Err(CommitError::Refused(_)), Some(base)) => {
+                let current = self.load_object(namespace, name).await.ok().flatten();
+                current.is_some_and(|it| {
+                    find_successor(&it, &base.url).is_some_and(|it| it != next.url)
+                })
+            }
+            _ => false,
+        };
+        if is_unused {
             _ = self.storage.delete_object(&next.url).await;
         }
         outcome

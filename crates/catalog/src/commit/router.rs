@@ -41,6 +41,21 @@ impl Committer for CommitRouter {
         self.route_namespace(namespace).is_ok_and(|(it, namespace)| it.reads_directories(namespace))
     }
 
+    fn drops_unconditionally(&self, namespace: &str) -> bool {
+        self.route_namespace(namespace)
+            .is_ok_and(|(it, namespace)| it.drops_unconditionally(namespace))
+    }
+
+    async fn revoke_stray_commit(
+        &self,
+        namespace: &str,
+        name: &str,
+        snapshot_id: u64,
+    ) -> Result<bool> {
+        let (committer, namespace) = self.route_namespace(namespace)?;
+        committer.revoke_stray_commit(namespace, name, snapshot_id).await
+    }
+
     async fn announce_commit(&self, namespace: &str, name: &str) -> Result<()> {
         let (committer, namespace) = self.route_namespace(namespace)?;
         committer.announce_commit(namespace, name).await

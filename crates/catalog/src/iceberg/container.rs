@@ -28,6 +28,9 @@ const SYNC_INTERVALS: [usize; 4] = [16_000, 16 << 10, 64_000, 64 << 10];
 /// A block exceeds its interval by less than a record, which may be larger than the block's mean.
 const MIN_OVERSHOOT_BYTES: usize = 4096;
 
+/// A record count, and the data of those records.
+type Block<'a> = (usize, Cow<'a, [u8]>);
+
 impl From<AvroError> for DecodeError {
     fn from(error: AvroError) -> Self {
         Self::Corrupt(error.to_string())
@@ -36,7 +39,6 @@ impl From<AvroError> for DecodeError {
 
 pub(super) fn decode_container(bytes: &[u8]) -> DecodeResult<RecordBatch> {
     let header = read_header_info(bytes)?;
-    let codec = header.compression()?;
     let mut schemas = SchemaStore::new_with_type(FingerprintAlgorithm::Id);
     schemas.set(Fingerprint::Id(0), unescape_schema(header.writer_schema()?)?)?;
     let mut decoder = ReaderBuilder::new()
@@ -45,12 +47,9 @@ pub(super) fn decode_container(bytes: &[u8]) -> DecodeResult<RecordBatch> {
         .with_writer_schema_store(schemas)
         .build_decoder()?;
 
-    let (mut rest, mut batches) = (&bytes[header.header_len() as usize..], Vec::new());
-    while !rest.is_empty() {
-        let (record_count, block) = take_block(&mut rest, &header.sync()).ok_or_else(|| {
-            report_corruption("the file is truncated, or a block has a wrong size")
-        })?;
-        let block = decompress_block(block, codec)?;
+    let mut batches = Vec::new();
+    for block in list_blocks(bytes)? {
+        let (record_count, block) = block?;
         // A record of an Iceberg file has at least one byte.
         let (mut records, mut decoded_count) = (&block[..], 0);
         while !records.is_empty() && decoded_count < record_count.min(block.len()) {
@@ -66,6 +65,28 @@ pub(super) fn decode_container(bytes: &[u8]) -> DecodeResult<RecordBatch> {
     }
     batches.extend(decoder.flush()?);
     Ok(concat_batches(&decoder.schema(), &batches)?)
+}
+
+/// Returns the record count and the decompressed data of each block of the Avro file `bytes`.
+pub fn decompress_avro_blocks<'a>(
+    url: &str,
+    bytes: &'a [u8],
+) -> shoal_core::Result<Vec<Block<'a>>> {
+    let decompress = || -> DecodeResult<_> { list_blocks(bytes)?.collect() };
+    decompress().map_err(|error| error.attach_url(url))
+}
+
+fn list_blocks(bytes: &[u8]) -> DecodeResult<impl Iterator<Item = DecodeResult<Block<'_>>>> {
+    let header = read_header_info(bytes)?;
+    let (codec, mut rest) = (header.compression()?, &bytes[header.header_len() as usize..]);
+    Ok(std::iter::from_fn(move || {
+        (!rest.is_empty()).then(|| {
+            let (record_count, block) = take_block(&mut rest, &header.sync()).ok_or_else(|| {
+                report_corruption("the file is truncated, or a block has a wrong size")
+            })?;
+            Ok((record_count, decompress_block(block, codec)?))
+        })
+    }))
 }
 
 /// `arrow_avro` borrows names from the JSON text, which fails for an escape such as `\u00e4`.

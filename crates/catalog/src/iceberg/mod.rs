@@ -25,6 +25,7 @@ mod view;
 pub(crate) use self::history::HistorySource;
 pub(crate) use self::manifest::Manifest;
 pub(crate) use cache::ManifestCache;
+pub use container::decompress_avro_blocks;
 pub(crate) use manifest_list::{ManifestFile, ManifestList};
 pub(crate) use metadata::{CurrentState, Snapshot, TableMetadata, parse_document};
 pub(crate) use metadata_tables::MetadataTable;

@@ -44,7 +44,8 @@ pub(crate) struct SnapshotRecorder<'a> {
     pinned_bytes: Mutex<u64>,
     pub(crate) catalog_time: Mutex<Duration>,
     pub(crate) snapshots: Mutex<Snapshots>,
-    /// The snapshot of the table whose rows a write changes. Two tables may have one key in `snapshots`.
+    /// The current snapshot, or the empty string, of each table that a write reads and so may change.
+    /// If two tables have one key, the table with row identities counts.
     pub(crate) changed_snapshots: Mutex<Snapshots>,
     /// The tables and views whose grants the query needed.
     pub(crate) names: Mutex<BTreeSet<ObjectName>>,
@@ -224,6 +225,10 @@ impl<'a> SnapshotRecorder<'a> {
         };
         if has_row_identities {
             table = table.with_row_identities().ok_or_else(report_other_kind)?.into();
+        }
+        if name.version == TableVersion::Current {
+            let id = table.get_snapshot_id().map(|it| it.to_string()).unwrap_or_default();
+            self.changed_snapshots.lock().entry(name.to_string()).or_insert(id);
         }
         if let Some(snapshot_id) = table.get_snapshot_id() {
             if has_row_identities && name.version == TableVersion::Current {

@@ -18,7 +18,7 @@ impl Dispatcher {
     pub(crate) fn handle_claim(&mut self, context: &mut Context, worker: NodeId, claim: Claim) {
         self.add_workers(context, [worker]);
         let is_eligible =
-            !context.peers.is_excluded(worker) && !self.policy.exhausted_workers.contains(&worker);
+            !context.peers.is_excluded(worker) && !self.policy.excludes_worker(context, worker);
         let thread_count = context.peers.get_thread_count(worker);
         let describe_claimant = |leases: &[GrantedLease]| {
             let is_idle = leases.len() < claim.idle_thread_count as usize;

@@ -74,7 +74,7 @@ impl Dispatcher {
         Self {
             query_id: header.query_id,
             label: QueryLabel::new(header, &graph),
-            policy: Policy::new(context, header.priority.class, &graph),
+            policy: Policy::new(context, header.priority.class, &graph, header.write.is_some()),
             table: LeaseTable::new(context, header.query_id, graph),
             workers: BTreeSet::new(),
             remote_workers: BTreeSet::new(),

@@ -42,6 +42,8 @@ pub struct Peer {
     pub zone: Option<u64>,
     /// The only class whose queries it drives and computes, or `None` for both.
     pub dedicated_class: Option<WorkloadClass>,
+    /// Whether it may run the tasks of a write.
+    pub allows_writes: bool,
 }
 
 impl Peer {
@@ -69,6 +71,8 @@ pub(crate) struct Peers {
     members: BTreeMap<NodeId, Peer>,
     /// Indexed by class. An unavailable `local` is eligible in them only if no other node is.
     pools: [Pool; 2],
+    /// The members of `pools` that allow writes.
+    write_pools: [Pool; 2],
     is_local_available: bool,
     excluded_until: BTreeMap<NodeId, Instant>,
     unreachable_until: BTreeMap<NodeId, Instant>,
@@ -89,6 +93,7 @@ impl Peers {
             local,
             members: BTreeMap::new(),
             pools: Default::default(),
+            write_pools: Default::default(),
             is_local_available: true,
             excluded_until: BTreeMap::new(),
             unreachable_until: BTreeMap::new(),
@@ -112,6 +117,8 @@ impl Peers {
         let previous = std::mem::replace(&mut self.members, members);
         for class in WorkloadClass::ALL {
             let members = self.members.values().filter(|peer| peer.serves_class(class));
+            let writers = members.clone().filter(|peer| peer.allows_writes).copied().collect();
+            self.write_pools[class as usize].set_members(&self.local, class, writers);
             self.pools[class as usize].set_members(&self.local, class, members.copied().collect());
         }
         self.standing_claims.retain(|id, _| self.members.contains_key(id));
@@ -200,7 +207,7 @@ impl Peers {
             |id: &NodeId| *id != local_id && !self.excluded_until.contains_key(id);
         let has_local = self.is_local_available || !self.members.keys().any(is_eligible_peer);
         let is_eligible = |it: &&Peer| is_eligible_peer(&it.id) || it.id == local_id && has_local;
-        for pool in &mut self.pools {
+        for pool in self.pools.iter_mut().chain(&mut self.write_pools) {
             pool.eligible = pool.members.iter().filter(is_eligible).copied().collect();
         }
     }
@@ -211,9 +218,23 @@ impl Peers {
         &self.pools[if self.pools[index].eligible.is_empty() { 1 - index } else { index }]
     }
 
+    /// Like [`Self::get_pool`]. A write prefers the nodes that allow writes, of either class.
+    fn get_group_pool(&self, group: Group) -> &Pool {
+        let index = group.class as usize;
+        let mut write_pools = [index, 1 - index].map(|it| &self.write_pools[it]).into_iter();
+        write_pools
+            .find(|it| group.is_for_writes && !it.eligible.is_empty())
+            .unwrap_or_else(|| self.get_pool(group.class))
+    }
+
     /// Returns whether queries of `class` currently run on this node's pool.
     pub(crate) fn is_in_pool(&self, class: WorkloadClass) -> bool {
         self.local.serves_class(class) || self.pools[class as usize].eligible.is_empty()
+    }
+
+    /// Returns `false` if `group` is that of a write, and the node `id` is not known to allow writes.
+    pub(crate) fn can_run_tasks(&self, id: NodeId, group: Group) -> bool {
+        !group.is_for_writes || self.get_member(id).is_some_and(|it| it.allows_writes)
     }
 
     pub(crate) fn get_member(&self, id: NodeId) -> Option<&Peer> {
@@ -296,7 +317,7 @@ impl Peers {
 
     /// Returns the threads that a group like `group` has on average, excluded ones included.
     pub(crate) fn count_mean_threads(&self, group: Group) -> u64 {
-        let pool = self.get_pool(group.class);
+        let pool = self.get_group_pool(group);
         pool.compute_share(group, count_threads(&pool.members))
     }
 
@@ -343,19 +364,19 @@ impl Peers {
     /// Returns the eligible nodes of `group`, or of its pool if the group has fewer than two.
     /// The list is never empty.
     pub(crate) fn get_eligible(&self, group: Group) -> &[Peer] {
-        let pool = self.get_pool(group.class);
+        let pool = self.get_group_pool(group);
         pool.select_or_widen(group, &pool.eligible)
     }
 
     /// Returns the eligible nodes that `group` gains by widening within its zone.
     pub(crate) fn get_eligible_siblings(&self, group: Group) -> &[Peer] {
-        let pool = self.get_pool(group.class);
+        let pool = self.get_group_pool(group);
         group.find_sibling().map_or(&[], |sibling| pool.select_peers(sibling, &pool.eligible))
     }
 
     /// Like [`Self::get_eligible`], with the excluded nodes.
     pub(crate) fn get_members(&self, group: Group) -> &[Peer] {
-        let pool = self.get_pool(group.class);
+        let pool = self.get_group_pool(group);
         pool.select_or_widen(group, &pool.members)
     }
 
@@ -370,13 +391,13 @@ impl Peers {
     /// Returns the members among which the tasks of `group` have their replicas.
     pub(crate) fn get_replica_members(&self, group: Group) -> &[Peer] {
         self.get_members(
-            self.find_small_zone(group).map_or(group, |_| Group::cover_pool(group.class)),
+            self.find_small_zone(group).and(group.list_enclosing().last()).unwrap_or(group),
         )
     }
 
     /// Returns the table for [`Self::get_replica_members`] of `group`.
     pub(crate) fn get_replica_table(&self, group: Group) -> RefMut<'_, ReplicaTable> {
-        let mut table = self.get_pool(group.class).get_replica_table(group);
+        let mut table = self.get_group_pool(group).get_replica_table(group);
         table.primary_zone = self.find_small_zone(group);
         table
     }

@@ -26,6 +26,8 @@ pub(crate) const PARTNER_COUNT: usize = 9;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Group {
     pub(super) class: WorkloadClass,
+    /// Whether it has only the nodes that allow writes.
+    pub(crate) is_for_writes: bool,
     /// Set if the group lies within one zone.
     pub(super) zone: Option<u64>,
     prefix_bits: u32,
@@ -35,7 +37,7 @@ pub(crate) struct Group {
 impl Group {
     /// Returns the group of all nodes that serve `class`.
     pub(crate) fn cover_pool(class: WorkloadClass) -> Self {
-        Self { class, zone: None, prefix_bits: 0, prefix: 0 }
+        Self { class, is_for_writes: false, zone: None, prefix_bits: 0, prefix: 0 }
     }
 
     pub(crate) fn is_whole_zone(self) -> bool {
@@ -46,7 +48,7 @@ impl Group {
     pub(crate) fn widen(self) -> Option<Self> {
         match self.prefix_bits.checked_sub(1) {
             Some(prefix_bits) => Some(Self { prefix_bits, prefix: self.prefix >> 1, ..self }),
-            None => self.zone.map(|_| Self::cover_pool(self.class)),
+            None => self.zone.map(|_| Self { zone: None, ..self }),
         }
     }
 
@@ -137,7 +139,13 @@ impl Pool {
     /// Returns the smallest group that has `peer`, or would have it if it served `class`.
     pub(super) fn find_group(&self, peer: &Peer, class: WorkloadClass) -> Group {
         let (zone, prefix_bits) = (self.get_group_zone(peer), self.prefix_bits);
-        Group { class, zone, prefix_bits, prefix: get_prefix(peer, prefix_bits) }
+        Group {
+            class,
+            is_for_writes: false,
+            zone,
+            prefix_bits,
+            prefix: get_prefix(peer, prefix_bits),
+        }
     }
 
     /// Returns the group of the same size that lies `distance` groups after `group`.

@@ -87,7 +87,12 @@ pub(crate) struct Claimant {
 }
 
 impl Policy {
-    pub(crate) fn new(context: &Context, class: WorkloadClass, graph: &QueryGraph) -> Self {
+    pub(crate) fn new(
+        context: &Context,
+        class: WorkloadClass,
+        graph: &QueryGraph,
+        is_write: bool,
+    ) -> Self {
         let stages = graph.stages.iter().map(|stage| StagePolicy {
             queues: TaskQueues::new(stage.tasks.get_count() as usize),
             replicas: None,
@@ -97,7 +102,8 @@ impl Policy {
             deposits: Vec::new(),
             placed_release_count: None,
         });
-        let group = placement::choose_group(context, graph, class);
+        let mut group = placement::choose_group(context, graph, class);
+        group.is_for_writes = is_write;
         let is_balanced = context.options.is_enabled(Mechanism::Balancing);
         let compared = if is_balanced { context.peers.get_eligible(group) } else { &[] };
         Self {
@@ -115,6 +121,11 @@ impl Policy {
 
     pub(crate) fn is_out_of_group(&self, worker: NodeId) -> bool {
         self.out_of_group_workers.contains(&worker)
+    }
+
+    /// Returns whether `worker` gets no task of this query.
+    pub(crate) fn excludes_worker(&self, context: &Context, worker: NodeId) -> bool {
+        self.exhausted_workers.contains(&worker) || !context.peers.can_run_tasks(worker, self.group)
     }
 
     pub(crate) fn are_all_workers_exhausted(&self, context: &Context) -> bool {
@@ -300,7 +311,7 @@ impl Policy {
     }
 
     fn rate_node(&self, context: &Context, node_id: NodeId) -> Suitability {
-        if !context.peers.is_eligible(node_id) || self.exhausted_workers.contains(&node_id) {
+        if !context.peers.is_eligible(node_id) || self.excludes_worker(context, node_id) {
             Suitability::Ineligible
         } else if self.is_group_warm && !context.peers.is_warm(node_id) {
             Suitability::Cold

@@ -50,8 +50,11 @@ impl Policy {
             && cold_count < eligible.len()
             && cold_count <= eligible.len().div_ceil(NODES_PER_COLD_NODE);
         for stage in &mut self.stages {
-            let is_ineligible =
-                |id| !context.peers.is_eligible(id) || self.exhausted_workers.contains(&id);
+            let is_ineligible = |id| {
+                !context.peers.is_eligible(id)
+                    || self.exhausted_workers.contains(&id)
+                    || !context.peers.can_run_tasks(id, self.group)
+            };
             if stage.queues.remove_queues(is_ineligible) {
                 stage.placed_release_count = None;
             }
@@ -255,7 +258,7 @@ impl Policy {
     ) -> Option<Target> {
         let key = derive_slot_key(locality_key);
         let is_usable =
-            |peer: &&Peer| !self.exhausted_workers.contains(&peer.id) && Some(peer.id) != excluded;
+            |peer: &&Peer| !self.excludes_worker(context, peer.id) && Some(peer.id) != excluded;
         if suitability != Suitability::Ready
             && self.is_group_warm
             && let siblings =
@@ -310,7 +313,7 @@ impl Policy {
         let holders: BTreeSet<_> = table.list_inputs(index).map(|(_, it)| it.holder).collect();
         let node_work = MIN_WORK_PER_NODE.max(MIN_WORK_PER_HOLDER * holders.len() as u32);
         let width = (total_cost / stage.estimator.estimate_cost(node_work)) as usize;
-        let is_usable = |id: &NodeId| !self.exhausted_workers.contains(id) && Some(*id) != excluded;
+        let is_usable = |id: &NodeId| !self.excludes_worker(context, *id) && Some(*id) != excluded;
         if (width <= 1 || stage.queues.costs.len() == 1)
             && context.peers.is_eligible(driver)
             && context.peers.is_in_pool(self.class)

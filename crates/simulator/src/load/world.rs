@@ -157,6 +157,7 @@ impl LoadWorld {
 
     fn start_node(&mut self, machine: usize) {
         let peer = Peer {
+            allows_writes: true,
             id: NodeId(self.scenario_random.random()),
             placement_key: xxh3_64_with_seed(&machine.to_le_bytes(), self.options.seed),
             thread_count: self.options.threads,

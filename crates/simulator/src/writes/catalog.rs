@@ -14,9 +14,13 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use shoal_commit::{Change, CommitEnvironment, Reply, WritePlan, find_next_sequence_number};
-use shoal_core::{Error, ErrorKind, QueryId, Result};
-use shoal_ledger::{Ledger, Outcome, QueryHeader, RecordStore, SavedResult, WriteResolver};
+use shoal_commit::{
+    Change, CommitEnvironment, FAILURE_MARKER_NAME, Reply, WritePlan, find_next_sequence_number,
+};
+use shoal_core::{Error, ErrorKind, Result};
+use shoal_ledger::{
+    Ledger, Outcome, QueryHeader, RecordStore, SavedResult, WriteResolver, WrittenTable,
+};
 
 use crate::store::{StoreClient, create_error};
 use crate::workload::Row;
@@ -54,13 +58,13 @@ impl Version {
     }
 
     /// Returns the metadata with one more snapshot. Unless it `keeps_history`, that is its only one.
-    fn add_snapshot(&self, snapshot_id: u64, keeps_history: bool) -> Value {
+    fn add_snapshot(&self, snapshot_id: u64, files: &[DataFile], keeps_history: bool) -> Value {
         let (mut metadata, number) =
             (self.metadata.clone(), find_next_sequence_number(&self.metadata));
         let mut snapshots = metadata["snapshots"].as_array().cloned().unwrap_or_default();
         let parent_id = snapshots.last().map(|it| it["snapshot-id"].clone());
         snapshots.retain(|_| keeps_history);
-        snapshots.push(json!({"snapshot-id": snapshot_id, "parent-snapshot-id": parent_id, "sequence-number": number}));
+        snapshots.push(json!({"snapshot-id": snapshot_id, "parent-snapshot-id": parent_id, "sequence-number": number, "files": Vec::from_iter(files.iter().map(|it| &it.url))}));
         (metadata["snapshots"], metadata["last-sequence-number"]) =
             (snapshots.into(), number.into());
         metadata
@@ -86,7 +90,7 @@ impl CatalogClient {
                 kind if kind == 0 || base.find_uuid().is_none() => {
                     json!({"table-uuid": bits.to_string()})
                 }
-                kind => base.add_snapshot(bits >> 1, kind > 2),
+                kind => base.add_snapshot(bits >> 1, &[], kind > 2),
             };
             let version = Version { number: base.number + 1, metadata, ..Version::default() };
             self.create_version(name, &version).await;
@@ -118,9 +122,9 @@ impl CatalogClient {
         match self.apply_timeout(self.store.create(&key, content)).await {
             Ok(()) => Reply::Applied,
             Err(error) if error.message == "412" => {
-                Reply::Rejected(Error::new(ErrorKind::WriteConflict, "another commit came first"))
+                Reply::Refused(Error::new(ErrorKind::WriteConflict, "another commit came first"))
             }
-            Err(error) if self.store.is_out_of_space_error(&error) => Reply::Rejected(error),
+            Err(error) if self.store.is_out_of_space_error(&error) => Reply::Refused(error),
             Err(error) => Reply::Uncertain(error),
         }
     }
@@ -134,6 +138,10 @@ impl CommitEnvironment for CatalogClient {
 
     fn get_ledger(&self) -> &Ledger {
         &self.ledger
+    }
+
+    fn allows_writes(&self) -> bool {
+        true
     }
 
     fn draw_random_bits(&self) -> u64 {
@@ -150,6 +158,11 @@ impl CommitEnvironment for CatalogClient {
 
     async fn load_object(&self, _namespace: &str, name: &str) -> Result<Option<Version>> {
         Ok(Some(self.load_version(name).await?).filter(|it| it.find_uuid().is_some()))
+    }
+
+    /// No simulated write renames.
+    async fn find_object(&self, _namespace: &str, _uuid: &str) -> Result<Option<Version>> {
+        Ok(None)
     }
 
     async fn has_namespace(&self, _namespace: &str) -> Result<bool> {
@@ -172,12 +185,15 @@ impl CommitEnvironment for CatalogClient {
     ) -> Result<Version> {
         let (number, metadata) = match (&plan.change, base) {
             (Change::UpdateTable { .. }, Some(base)) => {
-                (base.number, base.add_snapshot(plan.id, true))
+                (base.number, base.add_snapshot(plan.id, files, true))
             }
             (Change::Drop { .. }, Some(base)) => (base.number, Value::Null),
             (Change::CreateTable { staged, .. }, None) => {
                 match self.load_version(&plan.name).await? {
-                    base if base.find_uuid().is_none() => (base.number, staged.clone()),
+                    base if base.find_uuid().is_none() => {
+                        let table = Version { metadata: staged.clone(), ..Version::default() };
+                        (base.number, table.add_snapshot(plan.id, files, true))
+                    }
                     _ => return Err(Error::new(ErrorKind::DuplicateTable, "the name is taken")),
                 }
             }
@@ -187,21 +203,45 @@ impl CommitEnvironment for CatalogClient {
         Ok(Version { number: number + 1, metadata, author, files })
     }
 
-    async fn send_request(&self, plan: &WritePlan, version: Version) -> Reply {
-        self.create_version(&plan.name, &version).await
+    async fn send_request(&self, plan: &WritePlan, version: &Version) -> Reply {
+        self.create_version(&plan.name, version).await
     }
 
     async fn discard_request(&self, _version: Version) {}
 
+    async fn list_files(&self, _table: &WrittenTable, directory_url: &str) -> Result<Vec<String>> {
+        let entries = self.apply_timeout(self.store.list(directory_url)).await?;
+        Ok(entries.iter().filter_map(|it| it.key.rsplit('/').next().map(String::from)).collect())
+    }
+
+    async fn has_manifests(&self, table: &WrittenTable) -> Result<bool> {
+        Ok(self.load_version(&table.name).await?.find_uuid() == Some(&table.uuid))
+    }
+
+    async fn list_added_files(
+        &self,
+        _table: &WrittenTable,
+        version: &Version,
+        snapshot_id: u64,
+    ) -> Result<BTreeSet<String>> {
+        let mut snapshots = version.metadata["snapshots"].as_array().into_iter().flatten();
+        let snapshot = snapshots
+            .find(|it| it["snapshot-id"] == snapshot_id)
+            .expect("the table has the snapshot");
+        Ok(BTreeSet::deserialize(&snapshot["files"]).expect("a snapshot lists its files"))
+    }
+
+    async fn write_failure_marker(&self, _table: &WrittenTable, directory_url: &str) -> Result<()> {
+        self.write_file(&format!("{directory_url}/{FAILURE_MARKER_NAME}")).await
+    }
+
     async fn delete_files(
         &self,
-        _plan: Option<&WritePlan>,
+        _table: &WrittenTable,
         directory_url: &str,
-        kept_names: &BTreeSet<&str>,
+        names: &[String],
     ) -> Result<()> {
-        let entries = self.apply_timeout(self.store.list(directory_url)).await?;
-        let mut keys = Vec::from_iter(entries.into_iter().map(|it| it.key));
-        keys.retain(|key| !key.rsplit('/').next().is_some_and(|it| kept_names.contains(it)));
+        let keys = Vec::from_iter(names.iter().map(|name| format!("{directory_url}/{name}")));
         self.apply_timeout(self.store.delete(&keys)).await
     }
 }
@@ -224,8 +264,8 @@ impl WriteResolver for CatalogClient {
         })
     }
 
-    async fn delete_unused_files(&self, query_id: QueryId) -> Result<()> {
-        shoal_commit::delete_unused_files(self, query_id).await
+    async fn delete_unused_files(&self, header: &QueryHeader) -> Result<()> {
+        shoal_commit::delete_unused_files(self, header).await
     }
 }
 

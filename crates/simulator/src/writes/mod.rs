@@ -12,13 +12,14 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
-use shoal_commit::{Change, FileLayout, WritePlan, commit_files};
+use shoal_commit::{Change, FileLayout, WritePlan, commit_files, find_next_sequence_number};
 use shoal_core::{AttemptId, Error, ErrorKind, NodeId, QueryGraph, Result};
-use shoal_ledger::{Manifest, Outcome, QueryHeader, WriteMarker, WriteResolver};
+use shoal_ledger::{Manifest, Outcome, QueryHeader, WriteMarker, WriteResolver, WrittenTable};
 use shoal_scheduler::AcceptRule;
 
 use self::catalog::{CATALOG_DIRECTORY, CatalogClient, DataFile, TABLE_NAMES, Version, list_rows};
 use crate::node::Step;
+use crate::store::create_ledger_identity;
 use crate::workload::{QueryShape, Row};
 use crate::world::World;
 
@@ -98,6 +99,7 @@ impl World {
                 uuid,
                 expected_fields: Value::Null,
                 keeps_rows: false,
+                read_snapshot_id: None,
                 updates: Vec::new(),
             },
         };
@@ -106,6 +108,15 @@ impl World {
             plan_id: id,
             directory_url: Some(directory_url.clone()),
             binding: None,
+            ledger_identity: Some(create_ledger_identity("original")),
+            table: Some(WrittenTable {
+                namespace: String::new(),
+                name: name.to_owned(),
+                uuid: table.find_uuid().map_or(id.to_string(), str::to_owned),
+                metadata_url: String::new(),
+                min_sequence_number: find_next_sequence_number(&table.metadata),
+                is_new: table.find_uuid().is_none(),
+            }),
         });
         for stage in graph.stages.iter_mut().rev().take(2) {
             stage.is_deterministic = false;
@@ -121,7 +132,8 @@ impl World {
         };
         let (command, namespace, name) =
             (header.query_id.to_string(), String::new(), name.to_owned());
-        let plan = WritePlan { id, command, namespace, name, change, layout: Some(layout) };
+        let plan =
+            WritePlan { id, command, namespace, name, change, layout: Some(layout), key: None };
         self.writes.as_mut().expect("the query is a write").plans.insert(id, plan);
     }
 

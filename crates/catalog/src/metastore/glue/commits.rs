@@ -36,7 +36,7 @@ impl GlueCatalog {
             "AlreadyExistsException"
             | "ConcurrentModificationException"
             | "EntityNotFoundException" => CommitError::create_conflict(),
-            "ThrottlingException" => error.into(),
+            "ThrottlingException" => CommitError::Refused(error),
             "InternalServiceException" => CommitError::Uncertain(error),
             _ => CommitError::from_reply(error),
         })

@@ -176,10 +176,13 @@ impl RestClient {
         }
         let error = create_status_error(&response, token.as_deref(), &self.header_values);
         Err(match status {
-            409 => Error { kind: ErrorKind::WriteConflict, ..error }.into(),
+            409 => CommitError::Refused(Error { kind: ErrorKind::WriteConflict, ..error }),
             // The specification calls the state of a commit unknown after 500, 502 and 504.
-            408 | 500 | 502.. => CommitError::Uncertain(error),
-            _ => error.into(),
+            // Proxies report a dropped request with codes such as 460 and 499.
+            408 | 440..=500 | 502.. => {
+                CommitError::Uncertain(Error { kind: ErrorKind::Unavailable, ..error })
+            }
+            _ => CommitError::Refused(error),
         })
     }
 

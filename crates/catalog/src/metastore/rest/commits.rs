@@ -41,7 +41,7 @@ impl Committer for RestCatalog {
         let path = ["namespaces", &encode_namespace(namespace), "tables"];
         let send = || async {
             let reply = self.client.send_change(Method::POST, &path, Some(&body)).await;
-            reply.map_err(|(CommitError::Rejected(error) | CommitError::Uncertain(error))| error)
+            reply.map_err(CommitError::into_error)
         };
         let response = self.client.default_policy.send_with_retries(send).await?;
         Ok(response.parse_body::<Value>()?["metadata"].take())
@@ -56,6 +56,7 @@ impl Committer for RestCatalog {
         let encoded = encode_namespace(namespace);
         let format_path = |kind| vec!["namespaces", &encoded, get_collection(kind), name];
         let identify = |namespace: &str, name| json!({"namespace": Vec::from_iter(namespace.split('.')), "name": name});
+        let is_update = matches!(change, CatalogChange::UpdateTable { .. });
         let (path, body) = match change {
             CatalogChange::CreateTable { staged, updates } => {
                 let updates = [list_creation_updates(staged), updates].concat();
@@ -66,7 +67,9 @@ impl Committer for RestCatalog {
             }
             CatalogChange::UpdateTable { base, updates } => (
                 format_path(ObjectKind::Table),
-                Some(json!({"requirements": list_requirements(base), "updates": updates})),
+                Some(
+                    json!({"requirements": list_requirements(base, &updates), "updates": updates}),
+                ),
             ),
             CatalogChange::PutView { base: None, schema, version } => {
                 let body = json!({"name": name, "schema": schema, "view-version": version, "properties": {}});
@@ -97,7 +100,16 @@ impl Committer for RestCatalog {
             CatalogChange::DropNamespace => (vec!["namespaces", &encoded], None),
         };
         let method = if body.is_some() { Method::POST } else { Method::DELETE };
-        self.client.send_change(method, &path, body.as_ref()).await.map(drop)
+        let response = self.client.send_change(method, &path, body.as_ref()).await?;
+        // The reply to a commit has the new metadata, which that of a faulty proxy lacks.
+        if is_update && !response.parse_body::<Value>().is_ok_and(|it| it["metadata"].is_object()) {
+            let cause = "the reply to a commit has no metadata";
+            return Err(CommitError::Uncertain(create_service_error(
+                ErrorKind::Unavailable,
+                cause,
+            )));
+        }
+        Ok(())
     }
 }
 
@@ -105,16 +117,21 @@ fn get_collection(kind: ObjectKind) -> &'static str {
     if kind == ObjectKind::View { "views" } else { "tables" }
 }
 
-fn list_requirements(base: &StoredObject) -> Value {
+fn list_requirements(base: &StoredObject, updates: &[Value]) -> Vec<Value> {
     let metadata = &base.metadata;
     let snapshot_id = Some(&metadata["current-snapshot-id"]).filter(|id| **id != -1);
-    json!([
-        {"type": "assert-table-uuid", "uuid": base.get_uuid()},
-        {"type": "assert-ref-snapshot-id", "ref": "main", "snapshot-id": snapshot_id},
-        {"type": "assert-current-schema-id", "current-schema-id": metadata["current-schema-id"]},
-        {"type": "assert-last-assigned-field-id", "last-assigned-field-id": metadata["last-column-id"]},
-        {"type": "assert-default-spec-id", "default-spec-id": metadata["default-spec-id"]},
-    ])
+    let mut requirements = vec![
+        json!({"type": "assert-table-uuid", "uuid": base.get_uuid()}),
+        json!({"type": "assert-ref-snapshot-id", "ref": "main", "snapshot-id": snapshot_id}),
+        json!({"type": "assert-current-schema-id", "current-schema-id": metadata["current-schema-id"]}),
+        json!({"type": "assert-last-assigned-field-id", "last-assigned-field-id": metadata["last-column-id"]}),
+        json!({"type": "assert-default-spec-id", "default-spec-id": metadata["default-spec-id"]}),
+    ];
+    // The server numbers a new spec and its fields, and the manifests have the predicted IDs.
+    if updates.iter().any(|it| it["action"] == "add-spec") {
+        requirements.push(json!({"type": "assert-last-assigned-partition-id", "last-assigned-partition-id": metadata["last-partition-id"]}));
+    }
+    requirements
 }
 
 /// The server builds a new table from nothing, so these repeat all of `staged`.

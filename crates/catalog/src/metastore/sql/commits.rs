@@ -68,6 +68,10 @@ impl PointerStore for SqlCatalog {
         Some(format!("{}/{namespace}", self.warehouse.as_ref()?.trim_end_matches('/')))
     }
 
+    fn drops_unconditionally(&self) -> bool {
+        false
+    }
+
     async fn swap_pointer(
         &self,
         namespace: &str,

@@ -182,6 +182,10 @@ fn is_local_host(host: &Host) -> bool {
 fn convert_error(error: tokio_postgres::Error) -> Error {
     let kind = match error.code().and_then(|state| state.code().get(..2)) {
         Some("28") => ErrorKind::PermissionDenied,
+        // A standby, or `default_transaction_read_only`.
+        _ if error.code() == Some(&tokio_postgres::error::SqlState::READ_ONLY_SQL_TRANSACTION) => {
+            ErrorKind::ReadOnly
+        }
         // No such database, no such table, or no privilege.
         Some("3D" | "42") => ErrorKind::InvalidParameter,
         _ => ErrorKind::Unavailable,

@@ -3,11 +3,13 @@
 //! A commit takes the table's lock, because other writers rely on that alone. But a lock expires while its
 //! holder is paused, so the commit is also conditional (HIVE-26882), and is refused where it cannot be.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use shoal_core::{Error, ErrorKind, Result};
 use thrift::protocol::TType;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
 
 use super::client::{Exception, Reply};
 use super::value::Value;
@@ -18,17 +20,16 @@ use super::{
 use crate::ObjectKind;
 use crate::commit::{
     CatalogChange, CommitError, CommitResult, Pointer, PointerStore, StoredObject, refuse_change,
+    report_outdated_base,
 };
 use crate::hive::{METADATA_LOCATION_KEY, create_iceberg_parameters};
 use crate::metastore::create_service_error;
 use crate::metastore::retries::send_once;
 
-const LOCK_TYPE_EXCLUSIVE: i32 = 3;
-const LOCK_LEVEL_TABLE: i32 = 2;
-const LOCK_STATE_ACQUIRED: i32 = 1;
-const OPERATION_NO_TRANSACTION: i32 = 6;
-const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
-const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A request without a reply keeps the lock for this long. No write is confirmed later than that.
+const PENDING_REQUEST_TIMEOUT: Duration = Duration::from_secs(75);
+const MAX_RESEND_COUNT: usize = 3;
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The `InvalidOperationException` of `alter_table_with_environment_context`.
 const INVALID_OPERATION: i16 = 1;
@@ -36,7 +37,7 @@ const INVALID_OPERATION: i16 = 1;
 const MODIFIED_MESSAGE: &str = "The table has been modified";
 
 fn reject_change(exception: Exception) -> CommitError {
-    create_service_error(ErrorKind::InvalidParameter, exception.message).into()
+    CommitError::Refused(create_service_error(ErrorKind::InvalidParameter, exception.message))
 }
 
 fn check_name(name: &str) -> Result<()> {
@@ -47,7 +48,11 @@ fn check_name(name: &str) -> Result<()> {
 }
 
 impl ThriftCatalog {
-    async fn send_change(&self, method: &'static str, arguments: Value) -> Result<Reply> {
+    pub(super) async fn send_change(
+        &self,
+        method: &'static str,
+        arguments: Value,
+    ) -> Result<Reply> {
         send_once(self.client.call_method(method, arguments, true)).await
     }
 
@@ -70,7 +75,8 @@ impl ThriftCatalog {
         }
     }
 
-    /// Replaces `base` by the result of `edit`. It continues if it is dropped, so that it releases the lock.
+    /// Replaces `base` by the result of `edit`. A task of its own holds the lock, so that it is released
+    /// although this call is dropped, and not before the metastore has finished the request.
     async fn alter_table(
         &self,
         (namespace, name): (&str, &str),
@@ -82,78 +88,98 @@ impl ThriftCatalog {
         }
         let (catalog, [namespace, name, base_url]) =
             (self.clone(), [namespace, name, &base.url].map(str::to_owned));
-        let task = tokio::spawn(async move {
-            let lock = catalog.request_lock(&namespace, &name).await?;
-            let lock_request =
-                Value::create_struct([(1, Value::create_struct([(1, lock.get_field(1).clone())]))]);
-            let outcome = async {
-                catalog.wait_for_lock(lock, &lock_request).await?;
-                catalog.alter_locked_table(&namespace, &name, &base_url, edit).await
+        let (sender, receiver) = oneshot::channel();
+        tokio::spawn(async move {
+            let lock = match catalog.acquire_lock(&namespace, &name).await {
+                Ok(lock) => lock,
+                Err(error) => return drop(sender.send(Err(error.into()))),
             };
-            let outcome = outcome.await;
-            if let Err(error) = catalog.read_object("unlock", lock_request, Some(1)).await {
-                tracing::warn!(%error, namespace, name, "the table's lock stays until it expires");
-            }
-            outcome
+            let alteration = Alteration {
+                catalog: &catalog,
+                namespace: &namespace,
+                name: &name,
+                base_url: &base_url,
+            };
+            let outcome = match alteration.prepare_table(edit).await {
+                Err(error) => Err(error),
+                Ok(table) => match alteration.send_table(table.clone(), &base_url).await {
+                    Ok(reply) => convert_reply(reply),
+                    Err(error) => {
+                        _ = sender.send(Err(CommitError::Uncertain(error)));
+                        _ = timeout(
+                            PENDING_REQUEST_TIMEOUT,
+                            alteration.wait_for_new_pointer(table),
+                        )
+                        .await;
+                        return catalog.release_lock(lock).await;
+                    }
+                },
+            };
+            catalog.release_lock(lock).await;
+            _ = sender.send(outcome);
         });
-        task.await.map_err(|error| CommitError::Uncertain(Error::internal(error.to_string())))?
+        receiver
+            .await
+            .map_err(|error| CommitError::Uncertain(Error::internal(error.to_string())))?
+    }
+}
+
+/// A change of a table whose lock this node holds.
+struct Alteration<'a> {
+    catalog: &'a ThriftCatalog,
+    namespace: &'a str,
+    name: &'a str,
+    base_url: &'a str,
+}
+
+impl Alteration<'_> {
+    /// Returns the table if it still points to `base_url`.
+    async fn find_base(&self) -> Result<Option<Value>> {
+        let expected = Some((ObjectKind::Table, self.base_url));
+        let table = self.catalog.find_table(self.namespace, self.name).await?;
+        Ok(table.filter(|it| decode_table(it).find_metadata_url() == expected))
     }
 
-    async fn request_lock(&self, namespace: &str, name: &str) -> Result<Value> {
-        let component = Value::create_struct([
-            (1, Value::I32(LOCK_TYPE_EXCLUSIVE)),
-            (2, Value::I32(LOCK_LEVEL_TABLE)),
-            (3, namespace.into()),
-            (4, name.into()),
-            (6, Value::I32(OPERATION_NO_TRANSACTION)),
+    async fn send_table(&self, table: Value, expected_url: &str) -> Result<Reply> {
+        let context = Value::create_map([
+            ("DO_NOT_UPDATE_STATS", "true"),
+            ("expected_parameter_key", METADATA_LOCATION_KEY),
+            ("expected_parameter_value", expected_url),
         ]);
-        let components = Value::create_list(TType::Struct, [component]);
-        let request =
-            Value::create_struct([(1, components), (3, "shoal".into()), (4, "shoal".into())]);
-        self.send_change("lock", Value::create_struct([(1, request)]))
-            .await?
-            .map_err(Exception::into_error)
+        let arguments = Value::create_struct([
+            (1, self.namespace.into()),
+            (2, self.name.into()),
+            (3, table),
+            (4, Value::create_struct([(1, context)])),
+        ]);
+        self.catalog.send_change("alter_table_with_environment_context", arguments).await
     }
 
-    async fn wait_for_lock(&self, mut lock: Value, lock_request: &Value) -> CommitResult {
-        let started_at = Instant::now();
-        while *lock.get_field(2) != Value::I32(LOCK_STATE_ACQUIRED) {
-            tokio::time::sleep(LOCK_POLL_INTERVAL).await;
-            let current = self.read_object("check_lock", lock_request.clone(), Some(3)).await?;
-            lock = current
-                .filter(|_| started_at.elapsed() < LOCK_TIMEOUT)
-                .ok_or_else(CommitError::create_conflict)?;
+    /// Returns once a request for `table` can no longer apply. Until then, a writer that got the lock
+    /// would read `base_url`, and overwrite the request's result. A lost request is sent again.
+    async fn wait_for_new_pointer(&self, table: Value) {
+        let mut resend_count = 0;
+        loop {
+            match self.find_base().await {
+                Ok(None) => return,
+                Ok(Some(_)) if resend_count < MAX_RESEND_COUNT => {
+                    resend_count += 1;
+                    if let Ok(Ok(_)) = self.send_table(table.clone(), self.base_url).await {
+                        return;
+                    }
+                }
+                _ => {}
+            }
+            sleep(POLL_INTERVAL).await;
         }
-        Ok(())
     }
 
-    async fn alter_locked_table(
+    /// Returns the base after `edit`, if the metastore can store it on a condition.
+    async fn prepare_table(
         &self,
-        namespace: &str,
-        name: &str,
-        base_url: &str,
         edit: impl FnOnce(&mut Value) -> CommitResult,
-    ) -> CommitResult {
-        let table = self.find_table(namespace, name).await?;
-        let is_base = |it: &Value| {
-            decode_table(it).find_metadata_url() == Some((ObjectKind::Table, base_url))
-        };
-        let mut table = table.filter(is_base).ok_or_else(CommitError::create_conflict)?;
-        let send_table = |table: Value, expected_url: &str| {
-            let context = Value::create_map([
-                ("DO_NOT_UPDATE_STATS", "true"),
-                ("expected_parameter_key", METADATA_LOCATION_KEY),
-                ("expected_parameter_value", expected_url),
-            ]);
-            let context = Value::create_struct([(1, context)]);
-            let arguments = Value::create_struct([
-                (1, namespace.into()),
-                (2, name.into()),
-                (3, table),
-                (4, context),
-            ]);
-            self.send_change("alter_table_with_environment_context", arguments)
-        };
+    ) -> std::result::Result<Value, CommitError> {
+        let mut table = self.find_base().await?.ok_or_else(report_outdated_base)?;
 
         // This has a false condition and adds a partition key, so every metastore refuses it. Only one
         // that checks conditions does so because of the condition.
@@ -161,7 +187,7 @@ impl ThriftCatalog {
             (table.clone(), table.get_field(TABLE_PARTITION_KEYS).get_elements().to_vec());
         keys.push(Value::create_struct([(1, "shoal_probe".into()), (2, "int".into())]));
         probe.set_field(TABLE_PARTITION_KEYS, Value::create_list(TType::Struct, keys));
-        match send_table(probe, "probe").await? {
+        match self.send_table(probe, "probe").await? {
             Err(exception) if exception.message.contains(MODIFIED_MESSAGE) => {}
             Err(exception) if exception.id != INVALID_OPERATION => {
                 return Err(exception.into_error().into());
@@ -175,15 +201,19 @@ impl ThriftCatalog {
         }
 
         edit(&mut table)?;
-        match send_table(table, base_url).await.map_err(CommitError::Uncertain)? {
-            Ok(_) => Ok(()),
-            // The metastore repeats a call after a failure of its database, and may find its own change.
-            Err(exception) if exception.message.contains(MODIFIED_MESSAGE) => {
-                Err(CommitError::Uncertain(exception.into_error()))
-            }
-            Err(exception) if exception.id == INVALID_OPERATION => Err(reject_change(exception)),
-            Err(exception) => Err(CommitError::from_reply(exception.into_error())),
+        Ok(table)
+    }
+}
+
+fn convert_reply(reply: Reply) -> CommitResult {
+    match reply {
+        Ok(_) => Ok(()),
+        // The metastore repeats a call after a failure of its database, and may find its own change.
+        Err(exception) if exception.message.contains(MODIFIED_MESSAGE) => {
+            Err(CommitError::Uncertain(exception.into_error()))
         }
+        Err(exception) if exception.id == INVALID_OPERATION => Err(reject_change(exception)),
+        Err(exception) => Err(CommitError::from_reply(exception.into_error())),
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod client;
 mod commits;
+mod locks;
 mod value;
 
 use std::sync::Arc;

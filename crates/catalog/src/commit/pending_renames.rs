@@ -1,0 +1,77 @@
+//! Waits for the commits in the Hadoop layout that are not conditional.
+//!
+//! Iceberg's `HadoopTables` writes `<uuid>.metadata.json`, checks that `vN.metadata.json` is absent, and
+//! renames. On a local disk and on S3 the rename overwrites a version that was created after the check.
+//! The temporary file exists from before the check until after the rename. So the content of a version
+//! is final once the temporary files that were listed after its creation are gone.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use shoal_core::Result;
+use shoal_storage::{ListRange, Storage};
+use uuid::Uuid;
+
+/// A temporary file that stays for longer belongs to a commit that has failed.
+const RENAME_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A directory with more keys is listed by their first digit, concurrently.
+const MAX_SINGLE_LISTING_KEYS: usize = 900;
+
+/// When this node first listed each temporary file, by its URL.
+#[derive(Default)]
+pub(super) struct PendingRenames(Mutex<HashMap<String, Instant>>);
+
+impl PendingRenames {
+    /// Returns once no rename can overwrite a version that `directory_url` had before this call.
+    pub(super) async fn wait_for_renames(
+        &self,
+        storage: &Storage,
+        directory_url: &str,
+    ) -> Result<()> {
+        let names = list_names(storage, directory_url).await?;
+        let wait_for_file = |name: &String| {
+            let url = format!("{directory_url}/{name}");
+            let listed_at = *self.0.lock().entry(url.clone()).or_insert_with(Instant::now);
+            async move {
+                while listed_at.elapsed() < RENAME_TIMEOUT {
+                    if storage.head_optional(&url).await?.is_none() {
+                        self.0.lock().remove(&url);
+                        break;
+                    }
+                    tokio::time::sleep(POLL_INTERVAL.max(listed_at.elapsed() / 4)).await;
+                }
+                Ok(())
+            }
+        };
+        let waits =
+            Vec::from_iter(names.iter().filter(|it| is_temporary_name(it)).map(wait_for_file));
+        try_join_all(waits).await.map(drop)
+    }
+}
+
+fn is_temporary_name(name: &str) -> bool {
+    name.ends_with(".metadata.json")
+        && name.split('.').next().is_some_and(|it| Uuid::try_parse(it).is_ok())
+}
+
+/// Returns names that include all those which start with a hexadecimal digit.
+async fn list_names(storage: &Storage, directory_url: &str) -> Result<Vec<String>> {
+    if let Some(names) = storage.list_local_names(directory_url).await? {
+        return Ok(names);
+    }
+    let can_list_ranges = storage.can_list_ranges(directory_url);
+    let key_limit = can_list_ranges.then_some(MAX_SINGLE_LISTING_KEYS + 100);
+    let range = ListRange { end_before: Some("g".into()), key_limit, ..ListRange::default() };
+    let mut objects = storage.list_range(directory_url, range).await?;
+    if can_list_ranges && objects.len() > MAX_SINGLE_LISTING_KEYS {
+        let list_digit = |digit| {
+            let range = ListRange { prefix: format!("{digit:x}"), ..ListRange::default() };
+            storage.list_range(directory_url, range)
+        };
+        objects = try_join_all((0..16).map(list_digit)).await?.concat();
+    }
+    Ok(objects.iter().filter_map(|it| it.location.filename().map(String::from)).collect())
+}

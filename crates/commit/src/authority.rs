@@ -1,0 +1,74 @@
+//! Decides what a node may do for a write.
+//!
+//! A copy of the ledger has another identity. A rollback in place, as from a file system's snapshot, may
+//! have the same one. It shows only in the lake, which then has traces of steps that the ledger lacks.
+
+use shoal_core::Result;
+use shoal_ledger::{QueryHeader, WriteMarker};
+
+use crate::CommitEnvironment;
+use crate::observation::{has_all_snapshots_from, has_snapshot_with};
+use crate::steps::Step;
+
+/// An empty file in the directory of a write that has failed, until its query expires.
+pub const FAILURE_MARKER_NAME: &str = "_shoal-failed";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Authority {
+    /// It may change the catalog and the table's files.
+    Write,
+    /// It only reads the catalog, while other nodes send the requests.
+    Observe,
+    /// Its ledger may lack steps. So it changes nothing, and knows of no failure.
+    Unverified,
+}
+
+pub(crate) async fn find_authority(
+    environment: &impl CommitEnvironment,
+    header: &QueryHeader,
+) -> Result<Authority> {
+    let is_verified = environment.get_ledger().has_accepted_write(header).await?
+        && !may_be_rolled_back(environment, header).await?;
+    Ok(match is_verified {
+        false => Authority::Unverified,
+        true if environment.allows_writes() => Authority::Write,
+        true => Authority::Observe,
+    })
+}
+
+/// A rollback needs a stop of all nodes, so the lake is read only if the accepting node is gone.
+async fn may_be_rolled_back(
+    environment: &impl CommitEnvironment,
+    header: &QueryHeader,
+) -> Result<bool> {
+    let ledger = environment.get_ledger();
+    let Some(marker) = header.write.as_ref().filter(|_| !ledger.is_member(header.accepted_by))
+    else {
+        return Ok(false);
+    };
+    // Each trace follows the first step, so that is read last.
+    Ok(has_traces(environment, marker).await != Ok(false)
+        && ledger.read_write_step::<Step>(header.query_id, 0).await?.is_none())
+}
+
+/// Returns whether the lake shows, or may once have shown, that the write began to commit or failed.
+async fn has_traces<E: CommitEnvironment>(environment: &E, marker: &WriteMarker) -> Result<bool> {
+    let Some((table, directory_url)) = marker.table.as_ref().zip(marker.directory_url.as_ref())
+    else {
+        return Ok(false);
+    };
+    if table.is_new {
+        return environment.has_manifests(table).await;
+    }
+    let object = environment.load_object(&table.namespace, &table.name).await?;
+    let description = object.as_ref().map(E::describe_object);
+    // Without its table, the write cannot commit again.
+    let Some((_, metadata)) = description.filter(|it| it.0 == table.uuid) else { return Ok(false) };
+    Ok(has_snapshot_with(metadata, "snapshot-id", marker.plan_id)
+        || !has_all_snapshots_from(metadata, table.min_sequence_number)
+        || environment
+            .list_files(table, directory_url)
+            .await?
+            .iter()
+            .any(|it| it == FAILURE_MARKER_NAME))
+}

@@ -1,0 +1,44 @@
+//! Records a write's idempotency key in its snapshot. A ledger that lacks the key's query, as after a
+//! restore or with a missing mount, then still does not repeat the write.
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use shoal_ledger::{ObjectIdentity, QueryHeader, StoreTime};
+
+/// The entry of a snapshot's summary that has a [`KeyRecord`] as JSON.
+pub const KEY_RECORD_KEY: &str = "shoal.idempotency-key";
+
+/// The idempotency key of one write.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyRecord {
+    hash: String,
+    /// The [`ObjectIdentity::version`] of the ledger, which itself decides when its keys expire.
+    ledger_version: String,
+    accepted_at: StoreTime,
+    expires_at: StoreTime,
+}
+
+impl KeyRecord {
+    pub(crate) fn from_header(header: &QueryHeader) -> Option<Self> {
+        let marker = header.write.as_ref()?;
+        let ObjectIdentity { version, .. } = marker.ledger_identity.as_ref()?;
+        Some(Self {
+            hash: marker.binding?.hash.to_string(),
+            ledger_version: version.clone(),
+            accepted_at: header.accepted_at,
+            expires_at: header.accepted_at + header.retention?,
+        })
+    }
+
+    /// Returns whether another ledger has committed a write with this key to the table with `metadata`,
+    /// and would still return that write for the key.
+    pub(crate) fn is_committed(&self, metadata: &Value) -> bool {
+        let snapshots = metadata["snapshots"].as_array().into_iter().flatten();
+        let texts = snapshots.filter_map(|it| it["summary"][KEY_RECORD_KEY].as_str());
+        texts.filter_map(|it| serde_json::from_str::<Self>(it).ok()).any(|other| {
+            other.hash == self.hash
+                && other.ledger_version != self.ledger_version
+                && other.expires_at > self.accepted_at
+        })
+    }
+}

@@ -1,0 +1,23 @@
+# A node on a copy of the ledger changed live tables
+
+**Found by** two testers (models), who followed "Test a backup" while an `INSERT` ran. The node on the backup deleted the committed data files, or
+committed a write that had been cancelled. It needed no `--allow-writes`.
+
+**Cause.** The copy has the accept record and none of the later steps. The steps were the only evidence for a commit or a deletion, and every node had the writer.
+
+**Fix.**
+
+- A write's header records the location and stored version of the object `cluster`. A takeover, a commit, an abort and the cleanup at expiry compare it. On a
+  mismatch the node only reads, and the outcome is `40003` unless the table shows the commit. Nodes with different URLs of one ledger pass while the accepting node is a member.
+- A rollback in place may keep that object, and looks like a crash of all nodes. So if the accepting node is gone and the ledger has no step, the lake is checked for traces of one:
+  the snapshot, an expired snapshot since the start, a new table's manifests, or the marker that a failed write leaves.
+- Files are deleted only after a read of the table ([D2](d2-repeated-commit.md)).
+- Gossip carries `--allow-writes`, and a write's group has only such nodes, of the other class if need be. Any node may drive or cancel a write.
+
+**Open.** After such a rollback, a cancelled creation, drop or rename, or a write that a read-only node cancelled, has no trace and commits.
+
+**Rejected.** The URL alone misses a restore in place. Requiring a node that has run since the accept would end every write with `40003` after a restart of all nodes.
+
+**Tests.** `writes/test_ledger_copies.py`.
+
+**Cost.** Two `HEAD` requests to the ledger for each write. A write that is running during a move of the ledger, or a `chown` of a local one, ends with `40003`.

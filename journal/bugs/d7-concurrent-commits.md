@@ -1,0 +1,24 @@
+# Concurrent commits overwrote each other
+
+**Found by** testers (models), with PyIceberg, Trino 434 and Iceberg's Java library as the other writer. K1 and K2 were in the manual.
+
+| Bug | Cause | Fix | Cost |
+|---|---|---|---|
+| A replacement that read its table lost concurrent writes | Only row changes checked the history | It checks the history from the snapshot that it read | |
+| Rows came back after `TRUNCATE` | No entries with the status `DELETED`, by which Java validates | The parent's manifests are rewritten with that status | It reads and writes all manifests |
+| A late Hadoop commit hid a recreated table | A conditional create cannot check its base | The base's UUID is checked afterwards, and a stray version is deleted | A listing and two reads. The stray version is visible until then, and stays if it arrives after the write has ended |
+| A lake ignored `If-None-Match` | Only the ledger was tested | Each node tests it before its first commit | Three requests, once |
+| PyIceberg overwrote a slow Hive commit | The lock was released while the request was pending | It is kept until the pointer has changed, and the conditional request is sent again | An outage can hold the lock for 75 s |
+| A REST server renumbered a new spec | A requirement was missing | `assert-last-assigned-partition-id` | |
+| K1: `HadoopTables` overwrote a commit | See below | Wait for its temporary files, and then read the version | A listing for each read of the table by a write |
+| K2: `DROP` removed a table that took the name | See below | Rename to a private name, check the UUID, and drop | Two more requests |
+
+**K1.** The table specification's "File System Tables" commits by a rename that must not overwrite, and calls that unsafe in object stores and local file systems.
+Java checks that the target is absent and then renames, so no request of another writer can stop it. But its temporary file exists throughout, so the overwrite can be awaited and detected.
+A temporary file may also be left behind, so the wait needs a limit. **Open:** a rename that takes over 5 s still overwrites a confirmed commit.
+
+**K2.** REST's `dropTable` and `renameTable` have no requirements, and neither Glue's `DeleteTable` nor Hive's `drop_table` has a version. Glue has no rename either.
+There the schema is listed before and after, and the table's UUID under a new name is reported with `40003`. **Open:** if the table is dropped and created again within the
+request's latency, no trace remains. No file is deleted, so the table can be registered again.
+
+**Tests.** `writes/test_commit_races.py`, `writes/test_catalog_races.py` and `writes/test_hive_commits.py`. The second also tests Glue behind a proxy that enforces `VersionId`.

@@ -1,0 +1,188 @@
+"""Repeated requests to a REST catalog and to Glue, and names that change during a request."""
+
+import json
+import threading
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+
+import pyarrow as pa
+import pytest
+from psycopg import errors
+
+from support.catalog_servers import run_glue, run_vending_rest
+from support.writable_clusters import WritableCluster, run_writable_cluster
+from support.writable_rest_catalog import WritableRestServer
+from support.write_proxies import repeat_request, run_proxy
+
+
+@pytest.fixture(scope="module")
+def cluster(binary_directory, minio, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("rest-races")
+    with (
+        run_vending_rest(minio, directory, WritableRestServer) as server,
+        run_proxy(minio, server.url.removesuffix("/api")) as proxy,
+        WritableCluster(
+            binary_directory, directory, replace(server, url=f"{proxy.url}/api")
+        ) as cluster,
+    ):
+        server.writer.create_namespace("db")
+        cluster.proxy, cluster.writer = proxy, server.writer
+        cluster.start_node()
+        yield cluster
+
+
+def create_table(cluster, value):
+    name, rows = f"db.t{uuid.uuid4().hex}", pa.table({"id": [value]})
+    cluster.writer.create_table(name, rows.schema).append(rows)
+    return name
+
+
+def list_ids(cluster, name):
+    return sorted(cluster.writer.load_table(name).scan().to_arrow()["id"].to_pylist())
+
+
+def is_change(request):
+    return request.method in ("POST", "DELETE") and "/tables/" in request.path
+
+
+def list_names(cluster):
+    return {".".join(it) for it in cluster.writer.list_tables("db")}
+
+
+@pytest.mark.parametrize("status", [409, 403, 499])
+def test_applied_commit_survives_an_error_reply(cluster, connection, status):
+    name = create_table(cluster, 1)
+    cluster.proxy.intercept_once(is_change, lambda it: it.forward() and (status, {}, b"{}"))
+    connection.execute(f"INSERT INTO {name} VALUES (2)")
+    assert list_ids(cluster, name) == [1, 2]
+
+
+def test_reply_without_metadata_confirms_no_commit(cluster, connection):
+    name = create_table(cluster, 1)
+    cluster.proxy.intercept_once(is_change, lambda _: (200, {}, b"maintenance"))
+    connection.execute(f"INSERT INTO {name} VALUES (2)")
+    assert list_ids(cluster, name) == [1, 2]
+
+
+def test_repeated_commit_is_found_after_a_rename(cluster, connection):
+    name = create_table(cluster, 1)
+
+    def repeat_after_rename(request):
+        request.forward()
+        cluster.writer.rename_table(name, f"{name}_new")
+        return request.forward()
+
+    cluster.proxy.intercept_once(is_change, repeat_after_rename)
+    connection.execute(f"INSERT INTO {name} VALUES (2)")
+    assert list_ids(cluster, f"{name}_new") == [1, 2]
+
+
+def test_repeated_rename_and_drop_succeed(cluster, connection):
+    names, name = list_names(cluster), create_table(cluster, 1)
+    cluster.proxy.intercept = lambda it: repeat_request(it) if is_change(it) else None
+    connection.execute(f"ALTER TABLE {name} RENAME TO {name}_new")
+    assert list_names(cluster) == names | {f"{name}_new"}
+    connection.execute(f"DROP TABLE {name}_new")
+    assert list_names(cluster) == names
+
+
+def test_replacement_with_a_new_spec_asserts_the_last_partition_id(cluster, connection):
+    name = create_table(cluster, 1)
+
+    def add_and_remove_field(_):
+        cluster.writer.load_table(name).update_spec().add_identity("id").commit()
+        cluster.writer.load_table(name).update_spec().remove_field("id").commit()
+
+    cluster.proxy.intercept_once(is_change, add_and_remove_field)
+    with pytest.raises(errors.SerializationFailure):
+        connection.execute(f"CREATE OR REPLACE TABLE {name} PARTITIONED BY (a) AS SELECT 1 AS a")
+
+
+def swap_tables(cluster, name, next_name):
+    cluster.writer.rename_table(name, f"{name}_old")
+    cluster.writer.rename_table(next_name, name)
+
+
+def test_drop_spares_a_table_that_takes_the_name(cluster, connection):
+    name, next_name = create_table(cluster, 1), create_table(cluster, 2)
+    cluster.proxy.intercept_once(is_change, lambda _: swap_tables(cluster, name, next_name))
+    with pytest.raises(errors.SerializationFailure):
+        connection.execute(f"DROP TABLE {name}")
+    assert (list_ids(cluster, f"{name}_old"), list_ids(cluster, name)) == ([1], [2])
+
+
+def test_refused_drop_leaves_the_table_under_its_name(cluster, connection):
+    name = create_table(cluster, 1)
+    cluster.proxy.intercept = lambda it: (403, {}, b"{}") if it.method == "DELETE" else None
+    with pytest.raises(errors.InsufficientPrivilege):
+        connection.execute(f"DROP TABLE {name}")
+    assert list_ids(cluster, name) == [1]
+
+
+def drop_without_renames(cluster, connection, name, run_other_writer):
+    def intercept(request):
+        if request.method == "DELETE":
+            run_other_writer()
+        return (404, {}, b"{}") if request.path.endswith("/rename") else None
+
+    cluster.proxy.intercept = intercept
+    with pytest.raises(errors.StatementCompletionUnknown, match="another object took the name"):
+        connection.execute(f"DROP TABLE {name}")
+
+
+def test_drop_without_renames_reports_a_swap(cluster, connection):
+    name, next_name = create_table(cluster, 1), create_table(cluster, 2)
+    drop_without_renames(cluster, connection, name, lambda: swap_tables(cluster, name, next_name))
+
+
+@pytest.mark.xfail(strict=True, reason="K2: the catalog keeps no trace of either drop")
+def test_drop_without_renames_reports_a_recreation(cluster, connection):
+    name, next_name = create_table(cluster, 1), create_table(cluster, 2)
+
+    def recreate_table():
+        cluster.writer.drop_table(name)
+        cluster.writer.rename_table(next_name, name)
+
+    drop_without_renames(cluster, connection, name, recreate_table)
+
+
+def test_rename_reports_a_table_that_takes_the_name(cluster, connection):
+    name, next_name = create_table(cluster, 1), create_table(cluster, 2)
+    cluster.proxy.intercept_once(is_change, lambda _: swap_tables(cluster, name, next_name))
+    with pytest.raises(errors.StatementCompletionUnknown, match="another object took the name"):
+        connection.execute(f"ALTER TABLE {name} RENAME TO {name}_new")
+
+
+def test_glue_commits_are_conditional(binary_directory, stand_in, tmp_path):
+    """moto ignores `VersionId`, so a proxy enforces it. The proxy also repeats each update."""
+    lock, conflicts = threading.Lock(), []
+
+    def update_table(request):
+        version_id = server.writer.glue.get_table(DatabaseName="db", Name="t")["Table"]["VersionId"]
+        if json.loads(request.body).get("VersionId", version_id) == version_id:
+            return request.forward()
+        conflicts.append(request)
+        return 400, {}, b'{"__type": "ConcurrentModificationException", "Message": "outdated"}'
+
+    def intercept(request):
+        with lock:
+            if request.headers["X-Amz-Target"].endswith(".UpdateTable"):
+                update_table(request)
+                return update_table(request)
+            return request.forward()
+
+    with (
+        run_glue(stand_in, tmp_path) as server,
+        run_proxy(stand_in, server.environment["AWS_ENDPOINT_URL_GLUE"]) as proxy,
+    ):
+        proxy.intercept, server.environment["AWS_ENDPOINT_URL_GLUE"] = intercept, proxy.url
+        with (
+            run_writable_cluster(binary_directory, tmp_path, server) as cluster,
+            ThreadPoolExecutor(4) as executor,
+        ):
+            cluster.connect().execute("CREATE TABLE db.t (id int)")
+            statements = [f"INSERT INTO db.t VALUES ({it})" for it in range(8)]
+            list(executor.map(lambda it: cluster.connect().execute(it), statements))
+            ids = cluster.load_table("db.t").scan().to_arrow()["id"].to_pylist()
+    assert sorted(ids) == list(range(8)) and len(conflicts) >= 8

@@ -1,0 +1,182 @@
+"""Repeated and delayed requests to the lake, and concurrent commits, lose no confirmed write."""
+
+import json
+import shutil
+import threading
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from psycopg import errors
+from pyiceberg.manifest import ManifestEntryStatus
+
+from support.catalog_servers import run_hadoop
+from support.local_nodes import call_api, submit_query
+from support.writable_clusters import WritableCluster
+from support.write_proxies import repeat_request, run_proxy
+
+METADATA_SUFFIX = ".metadata.json"
+
+
+@pytest.fixture(scope="module")
+def cluster(binary_directory, stand_in, tmp_path_factory):
+    """The first node reaches the lake through `cluster.proxy`. The second has its own ledger."""
+    directory = tmp_path_factory.mktemp("races")
+    with (
+        run_hadoop(stand_in, directory) as server,
+        run_proxy(stand_in) as proxy,
+        WritableCluster(binary_directory, directory, server) as cluster,
+    ):
+        cluster.proxy = proxy
+        cluster.lake = stand_in.root / server.url.removeprefix("s3://") / "db"
+        cluster.start_node(environment={"AWS_ENDPOINT_URL": proxy.url})
+        cluster.ledger_url = (directory / "other").as_uri()
+        cluster.start_node()
+        yield cluster
+
+
+@pytest.fixture
+def table(cluster):
+    name = f"t{uuid.uuid4().hex}"
+    cluster.proxy.intercept = lambda _: None
+    cluster.connect().execute(f"CREATE TABLE db.{name} AS SELECT 1 AS id")
+    return name
+
+
+def list_ids(cluster, table):
+    return sorted(cluster.load_table(f"db.{table}").scan().to_arrow()["id"].to_pylist())
+
+
+def intercept_commit(cluster, create_reply):
+    return cluster.proxy.intercept_once(lambda it: it.is_upload(METADATA_SUFFIX), create_reply)
+
+
+def test_repeated_commit_keeps_its_manifests(cluster, connection, table):
+    for sql, name, expected in [
+        (f"INSERT INTO db.{table} VALUES (2)", table, [1, 2]),
+        (f"CREATE TABLE db.{table}_new AS SELECT 3 AS id", f"{table}_new", [3]),
+    ]:
+        has_arrived = intercept_commit(cluster, repeat_request)
+        connection.execute(sql)
+        assert has_arrived.is_set() and list_ids(cluster, name) == expected
+
+
+def test_refusal_of_an_applied_commit_is_a_success(cluster, connection, table):
+    denial = 403, {}, b"<Error><Code>AccessDenied</Code></Error>"
+    intercept_commit(cluster, lambda it: it.forward() and denial)
+    connection.execute(f"INSERT INTO db.{table} VALUES (2)")
+    assert list_ids(cluster, table) == [1, 2]
+
+
+def test_manifests_of_an_overtaken_commit_are_deleted(cluster, connection, table):
+    def commit_first(_):
+        cluster.connect(1).execute(f"INSERT INTO db.{table} VALUES (3)")
+
+    intercept_commit(cluster, commit_first)
+    connection.execute(f"INSERT INTO db.{table} VALUES (2)")
+    assert list_ids(cluster, table) == [1, 2, 3]
+    assert len(list((cluster.lake / table).rglob("snap-*.avro"))) == 3
+
+
+def test_commit_without_a_reply_is_repeated(cluster, connection, table):
+    has_ended = threading.Event()
+    intercept_commit(cluster, lambda _: has_ended.wait(60) and (500, {}, b""))
+    connection.execute(f"INSERT INTO db.{table} VALUES (2)")
+    has_ended.set()
+    assert list_ids(cluster, table) == [1, 2]
+
+
+@pytest.mark.parametrize("is_recreated", [True, False])
+def test_late_commit_to_a_deleted_table_is_revoked(cluster, connection, table, is_recreated):
+    create_sql = f"CREATE TABLE db.{table} AS SELECT 7 AS id"
+
+    def replace_table(_):
+        shutil.rmtree(cluster.lake / table)
+        if is_recreated:
+            cluster.connect(1).execute(create_sql)
+
+    intercept_commit(cluster, replace_table)
+    with pytest.raises(errors.SerializationFailure):
+        connection.execute(f"INSERT INTO db.{table} VALUES (2)")
+    if not is_recreated:
+        connection.execute(create_sql)
+    assert connection.execute(f"TABLE db.{table}").fetchall() == [(7,)]
+
+
+@pytest.mark.parametrize(
+    "delay_seconds",
+    [0.5, pytest.param(7, marks=pytest.mark.xfail(strict=True, reason="K1: the wait is 5 s"))],
+)
+def test_commit_that_a_rename_overwrites_is_repeated(cluster, connection, table, delay_seconds):
+    directory = cluster.lake / table / "metadata"
+    temporary_path = directory / f"{uuid.uuid4()}{METADATA_SUFFIX}"
+    rename = threading.Timer(
+        delay_seconds, temporary_path.replace, [directory / "v2.metadata.json"]
+    )
+
+    def start_rename(request):
+        """Iceberg's `HadoopTables` has found the next version absent."""
+        metadata = json.loads((directory / "v1.metadata.json").read_text())
+        temporary_path.write_text(json.dumps(metadata | {"properties": {"writer": "java"}}))
+        reply = request.forward()
+        rename.start()
+        return reply
+
+    intercept_commit(cluster, start_rename)
+    connection.execute(f"INSERT INTO db.{table} VALUES (2)")
+    rename.join()
+    assert list_ids(cluster, table) == [1, 2]
+    assert cluster.load_table(f"db.{table}").properties["writer"] == "java"
+
+
+@pytest.mark.parametrize(
+    ("source", "expected"),
+    [("db.{0}", [1, 2]), ("(VALUES (1)) v(id)", [11]), ("db.{0} FOR VERSION AS OF {1}", [11])],
+)
+def test_replacement_conflicts_if_it_has_read_the_current_rows(
+    cluster, connection, table, source, expected
+):
+    source = source.format(table, cluster.load_table(f"db.{table}").metadata.current_snapshot_id)
+    sql = f"CREATE OR REPLACE TABLE db.{table} AS SELECT id + 10 AS id FROM {source}"
+    with ThreadPoolExecutor() as executor:
+        with cluster.proxy.hold_uploads(".parquet") as wait_for_upload:
+            replacement = executor.submit(connection.execute, sql)
+            wait_for_upload()
+            cluster.connect(1).execute(f"INSERT INTO db.{table} VALUES (2)")
+        is_conflict = isinstance(replacement.exception(), errors.SerializationFailure)
+    assert (is_conflict, list_ids(cluster, table)) == (expected == [1, 2], expected)
+
+
+def test_truncate_lists_the_files_that_it_removes(cluster, connection, table):
+    connection.execute(f"INSERT INTO db.{table} VALUES (2), (3)")
+    paths = {it.file.file_path for it in cluster.load_table(f"db.{table}").scan().plan_files()}
+    connection.execute(f"TRUNCATE db.{table}")
+
+    loaded = cluster.load_table(f"db.{table}")
+    snapshot = loaded.current_snapshot()
+    manifests = snapshot.manifests(loaded.io)
+    entries = [entry for it in manifests for entry in it.fetch_manifest_entry(loaded.io, False)]
+    assert {it.data_file.file_path for it in entries} == paths
+    assert sorted((it.status, it.snapshot_id, it.sequence_number) for it in entries) == [
+        (ManifestEntryStatus.DELETED, snapshot.snapshot_id, number) for number in (1, 2)
+    ]
+    assert (snapshot.summary["deleted-data-files"], snapshot.summary["deleted-records"]) == (
+        "2",
+        "3",
+    )
+    assert connection.execute(f"TABLE db.{table}").fetchall() == []
+    connection.execute(f"INSERT INTO db.{table} VALUES (4)")
+    assert list_ids(cluster, table) == [4]
+
+
+def test_lake_without_conditional_writes_is_refused(cluster, stand_in, table):
+    def remove_condition(request):
+        del request.headers["If-None-Match"]
+
+    with run_proxy(stand_in) as proxy:
+        proxy.intercept = remove_condition
+        cluster.ledger_url = (cluster.directory / "third").as_uri()
+        node = cluster.start_node(environment={"AWS_ENDPOINT_URL": proxy.url})
+        query_id = submit_query(node, f"INSERT INTO db.{table} VALUES (2)")
+        assert "If-None-Match" in call_api(node, f"/v1/queries/{query_id}/result").text
+    assert list_ids(cluster, table) == [1]

@@ -1,0 +1,98 @@
+"""Lost and delayed requests to a real Hive metastore."""
+
+import socket
+import socketserver
+import threading
+import time
+from contextlib import suppress
+
+import pytest
+from pyiceberg.catalog.hive import HiveCatalog
+
+from support.local_nodes import LocalNodes, connect_postgres
+from support.spark import run_metastore
+
+#: Shoal's timeout for one request is 10 s.
+COMMIT_DELAY_SECONDS = 12
+
+
+class ThriftProxy(socketserver.BaseRequestHandler):
+    """`server.intercept(method, content, upstream)` returns whether it has consumed the request."""
+
+    def handle(self):
+        with suppress(OSError), socket.create_connection(self.server.upstream) as upstream:
+            replies = threading.Thread(target=self.copy_replies, args=[upstream], daemon=True)
+            while content := self.request.recv(1 << 20):
+                method = content[8 : 8 + int.from_bytes(content[4:8])].decode(errors="replace")
+                if self.server.intercept(method, content, upstream):
+                    break
+                upstream.sendall(content)
+                if not replies.ident:
+                    replies.start()
+            upstream.shutdown(socket.SHUT_RDWR)
+
+    def copy_replies(self, upstream):
+        with suppress(OSError):
+            while content := upstream.recv(1 << 16):
+                self.request.sendall(content)
+
+
+@pytest.fixture(scope="module")
+def proxy(binary_directory, tmp_path_factory):
+    with (
+        run_metastore(tmp_path_factory.mktemp("hive")) as url,
+        socketserver.ThreadingTCPServer(("127.0.0.1", 0), ThriftProxy) as proxy,
+        LocalNodes(binary_directory, tmp_path_factory.mktemp("nodes")) as nodes,
+    ):
+        proxy.upstream, proxy.intercept = ("127.0.0.1", int(url.split(":")[2])), lambda *_: False
+        proxy.catalog = HiveCatalog("main", uri=url, **{"hive.hive2-compatible": "true"})
+        proxy.daemon_threads = True
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        nodes.catalog_url = f"thrift://127.0.0.1:{proxy.server_address[1]}"
+        proxy.connection = connect_postgres(nodes.start_node("--allow-writes"))
+        proxy.connection.execute("CREATE SCHEMA db")
+        yield proxy
+        proxy.shutdown()
+
+
+def is_commit(method, content):
+    return method.startswith("alter_table") and b"shoal_probe" not in content
+
+
+def insert_row(proxy, name, intercept):
+    proxy.intercept = lambda *_: False
+    proxy.connection.execute(f"CREATE TABLE {name} AS SELECT 1 AS id")
+    proxy.intercept = intercept
+    proxy.connection.execute(f"INSERT INTO {name} VALUES (2)")
+    assert sorted(proxy.catalog.load_table(name).scan().to_arrow()["id"].to_pylist()) == [1, 2]
+
+
+@pytest.mark.parametrize("fault", ["lock_reply", "commit_reply", "commit_request"])
+def test_insert_survives_a_lost_message(proxy, fault):
+    faults = [fault]
+
+    def lose_message(method, content, upstream):
+        if not faults or not (method == "lock" if "lock" in fault else is_commit(method, content)):
+            return False
+        if faults.pop().endswith("reply"):
+            upstream.sendall(content)
+            upstream.recv(1 << 16)
+        return True
+
+    insert_row(proxy, f"db.{fault}", lose_message)
+    assert not faults
+
+
+def test_lock_is_kept_while_a_commit_is_pending(proxy):
+    events = []
+
+    def delay_commit(method, content, _):
+        if is_commit(method, content) and not events:
+            events.append("delayed")
+            time.sleep(COMMIT_DELAY_SECONDS)
+        if is_commit(method, content) or method == "unlock":
+            events.append(method.split("_")[0])
+        return False
+
+    insert_row(proxy, "db.slow", delay_commit)
+    assert events[:2] == ["delayed", "alter"]

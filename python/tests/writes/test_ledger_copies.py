@@ -1,0 +1,185 @@
+"""Only a node with --allow-writes, on the ledger that accepted a write, changes the lake for it."""
+
+import os
+import shutil
+import signal
+import subprocess
+from contextlib import suppress
+
+import pytest
+import requests
+
+from support.catalog_servers import run_hadoop
+from support.local_nodes import call_api, run_query, submit_query
+from support.nodes import TIMEOUT_SECONDS, wait_until
+from support.writable_clusters import WritableCluster
+from support.write_proxies import run_proxy
+
+INSERT = "INSERT INTO db.t VALUES (1)"
+
+
+@pytest.fixture
+def cluster(binary_directory, stand_in, tmp_path):
+    with (
+        run_hadoop(stand_in, tmp_path) as server,
+        run_proxy(stand_in) as proxy,
+        WritableCluster(binary_directory, tmp_path, server) as cluster,
+    ):
+        cluster.proxy, cluster.ledger = proxy, tmp_path / "ledger"
+        cluster.lake = stand_in.root / server.url.removeprefix("s3://")
+        cluster.proxied = {"AWS_ENDPOINT_URL": proxy.url}
+        yield cluster
+
+
+def copy_ledger(source, destination):
+    """It preserves modification times, and skips the objects that are deleted meanwhile."""
+    for _ in range(2):
+        with suppress(shutil.Error):
+            shutil.copytree(source, destination, dirs_exist_ok=True)
+
+
+def kill_nodes(cluster):
+    while cluster.nodes:
+        os.kill(cluster.nodes.pop()["pid"], signal.SIGKILL)
+
+
+def list_lake(cluster):
+    return {it: it.stat().st_mtime_ns for it in cluster.lake.rglob("*") if it.is_file()}
+
+
+def list_ids(cluster):
+    return cluster.load_table("db.t").scan().to_arrow()["id"].to_pylist()
+
+
+def cancel_query(node, query_id):
+    return requests.delete(f"http://{node['http']}/v1/queries/{query_id}").json()
+
+
+def wait_for_status(node, query_id):
+    call_api(node, f"/v1/queries/{query_id}/result")
+    return call_api(node, f"/v1/queries/{query_id}").json()
+
+
+def back_up_running_insert(cluster, is_cancelled, sql=INSERT):
+    node = cluster.start_node(environment=cluster.proxied)
+    cluster.connect().execute("CREATE TABLE db.t (id int)")
+    with cluster.proxy.hold_uploads(".parquet") as wait_for_upload:
+        query_id = submit_query(node, sql)
+        wait_for_upload()
+        copy_ledger(cluster.ledger, cluster.directory / "backup")
+        if is_cancelled:
+            cancel_query(node, query_id)
+    assert wait_for_status(node, query_id)["state"] == ["succeeded", "cancelled"][is_cancelled]
+    wait_until(lambda: any(cluster.lake.rglob("*.parquet")))
+    kill_nodes(cluster)
+    return query_id
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_node_on_a_backup_or_a_restore_changes_no_file(cluster, is_cancelled):
+    query_id = back_up_running_insert(cluster, is_cancelled)
+    files = list_lake(cluster)
+    shutil.rmtree(cluster.ledger)
+    for name, allows_writes in [("test", False), ("cancel", True), ("ledger", True)]:
+        copy_ledger(cluster.directory / "backup", cluster.directory / name)
+        cluster.ledger_url = (cluster.directory / name).as_uri()
+        node = cluster.start_node(allows_writes=allows_writes)
+        if name == "cancel":
+            cancel_query(node, query_id)
+        status = wait_for_status(node, query_id)
+        assert "40003" in str(status["error"]), status
+        assert list_lake(cluster) == files
+    assert list_ids(cluster) == ([] if is_cancelled else [1])
+    # The restored ledger accepts new writes.
+    cluster.connect(-1).execute("INSERT INTO db.t VALUES (2)")
+
+
+@pytest.mark.parametrize(
+    ("is_cancelled", "sql"),
+    [
+        (False, INSERT),
+        (True, INSERT),
+        pytest.param(
+            True,
+            "CREATE TABLE db.other AS SELECT 1 AS id",
+            marks=pytest.mark.xfail(strict=True, reason="a cancelled creation leaves no trace"),
+        ),
+    ],
+)
+def test_rollback_that_keeps_the_cluster_record_changes_no_table(cluster, is_cancelled, sql):
+    query_id = back_up_running_insert(cluster, is_cancelled, sql)
+    for path in cluster.ledger.iterdir():
+        if path.is_dir():
+            shutil.rmtree(path)
+    for path in (cluster.directory / "backup").iterdir():
+        if path.is_dir():
+            shutil.copytree(path, cluster.ledger / path.name)
+    assert "40003" in str(wait_for_status(cluster.start_node(), query_id).get("error"))
+    assert list_ids(cluster) == ([] if is_cancelled else [1])
+
+
+def test_keyed_write_is_not_repeated_by_a_ledger_that_lacks_its_key(cluster):
+    for name in ["ledger", "empty"]:
+        cluster.ledger_url = (cluster.directory / name).as_uri()
+        node = cluster.start_node()
+        cluster.connect(-1).execute("CREATE TABLE IF NOT EXISTS db.t (id int)")
+        query_id = submit_query(node, INSERT, idempotency_key="load")
+        assert wait_for_status(node, query_id)["state"] == "succeeded"
+        assert list_ids(cluster) == [1]
+    wait_for_status(node, submit_query(node, INSERT, idempotency_key="other"))
+    assert list_ids(cluster) == [1, 1]
+
+
+def test_late_deletion_of_the_first_bindings_does_not_repeat_a_keyed_write(cluster):
+    node = cluster.start_node()
+    cluster.connect().execute("CREATE TABLE db.t (id int)")
+    query_id = submit_query(node, INSERT, idempotency_key="load")
+    wait_for_status(node, query_id)
+    for path in list(cluster.ledger.glob("bindings/*/[01]")):
+        path.unlink()
+    assert submit_query(node, INSERT, idempotency_key="load") == query_id
+
+
+def test_node_with_writes_does_not_start_below_an_empty_mount_point(cluster):
+    command = [cluster.program, "node", "--allow-writes", f"--catalog={cluster.directory.as_uri()}"]
+    command += [f"--ledger={cluster.ledger_url}/shoal/ledger"]
+    command += [f"--{it}-listen=127.0.0.1:0" for it in ("pg", "http", "flight")]
+    process = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    assert "the parent directory of --ledger" in process.stderr
+    assert list(cluster.ledger.iterdir()) == []
+
+
+@pytest.mark.parametrize("writer_classes", ["dashboard,analyst"])
+def test_read_only_nodes_send_no_write_to_the_lake(cluster, stand_in, writer_classes):
+    methods = set()
+    with run_proxy(stand_in) as reader_proxy:
+        reader_proxy.intercept = lambda request: methods.add(request.method)
+        switch = "--test-switch=force-join-rewrites"
+        arguments = [switch, f"--workload-classes={writer_classes}"]
+        writer = cluster.start_node(*arguments, environment=cluster.proxied)
+        environment = {"AWS_ENDPOINT_URL": reader_proxy.url}
+        readers = [
+            cluster.start_node(switch, environment=environment, allows_writes=False)
+            for _ in range(2)
+        ]
+        cluster.wait_for_members()
+        connection = cluster.connect()
+        connection.execute(
+            "CREATE TABLE db.t PARTITIONED BY (id) AS SELECT * FROM generate_series(1, 20) t(id)"
+        )
+        connection.execute("INSERT INTO db.t SELECT id + 20 FROM db.t")
+        with cluster.proxy.hold_uploads(".parquet") as wait_for_upload:
+            cancelled_id = submit_query(writer, INSERT)
+            wait_for_upload()
+            assert cancel_query(readers[0], cancelled_id)["state"] == "cancelled"
+
+        # A read-only node takes the write over, and waits for a node that can run its tasks.
+        with cluster.proxy.hold_uploads(".parquet") as wait_for_upload:
+            query_id = submit_query(writer, "INSERT INTO db.t VALUES (41)")
+            wait_for_upload()
+            os.kill(writer["pid"], signal.SIGKILL)
+        wait_until(lambda: any(cluster.ledger.glob(f"progress/{query_id}/*.epoch")))
+        cluster.start_node(*arguments)
+        assert wait_for_status(readers[1], query_id)["state"] == "succeeded"
+        assert run_query(readers[0], "SELECT count(*), sum(id) FROM db.t") == [(41, 861)]
+    assert methods <= {"GET", "HEAD"}
