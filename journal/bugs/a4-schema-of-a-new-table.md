@@ -9,4 +9,4 @@ Skipping every empty one would make `CREATE SCHEMA marts; SET search_path = mart
 
 **Cost.** One more request to the catalog for each schema that is tried.
 
-**Tests.** The last two in `python/tests/writes/test_assignments.py`.
+**Tests.** `test_table_is_created_in_the_first_schema_that_exists` and the one after it in `python/tests/writes/test_assignments.py`.

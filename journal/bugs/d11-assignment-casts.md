@@ -9,6 +9,9 @@
 | An ingested `struct<lon, lat>` was stored as `struct<lat, lon>` | `equals_datatype` ignores names | The binder checks the names, and the writer matches by them. Trino's dialect matches by position, as Trino does |
 | `INSERT … VALUES (10), (9) ORDER BY 1 LIMIT 1` sorted text | The cells were cast before the sort | Only a list without such clauses is cast by cell |
 | An omitted column was NULL despite its `write-default` | Nothing read it | It is in the field's metadata, which `DEFAULT` and the writer read |
+| `PREPARE p (char)` cut its argument to one character, and kept the padding of `char(3)` | The argument was cast to `character` | It loses only its trailing spaces |
+| A column's `COMMENT` was dropped, and `int8 ARRAY` was refused | The parser discarded the first, and the second spelling was not listed | The comment is the field's `doc` |
+| A written `current_schema` named a missing schema (found while fixing these) | Only a plain query looked up the search path | A write does too |
 
 **Cost.** Trino's dialect refuses what Trino refuses, such as a string for a date or a number for a `varchar`. JSON and untyped parameters are still accepted. The `write-default` of a nested column is refused.
 

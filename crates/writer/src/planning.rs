@@ -562,6 +562,9 @@ fn build_schema(
         builder.convert_fields(columns, previous.map_or(&Value::Null, |it| &it["fields"]))?;
     for (index, column) in columns.iter().enumerate() {
         fields[index]["required"] = definition.required_columns.contains(column.name()).into();
+        for (_, comment) in definition.column_comments.iter().filter(|it| it.0 == *column.name()) {
+            fields[index]["doc"] = comment.as_str().into();
+        }
     }
     Ok((json!({"type": "struct", "schema-id": 0, "fields": fields}), builder.last_id))
 }

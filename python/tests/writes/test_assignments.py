@@ -194,6 +194,28 @@ def test_table_with_a_fixed_column_of_16_bytes_is_updated(cluster, connection):
     assert fetch_rows(connection, f"TABLE {name} ORDER BY 1") == [(2, b"a" * 16), (3, b"b" * 16)]
 
 
+def test_column_definition_keeps_its_comment_and_may_use_the_keyword_array(cluster, connection):
+    name = create_name()
+    connection.execute(f"CREATE TABLE {name} (v int8 ARRAY NOT NULL COMMENT 'stop IDs')")
+    field = cluster.load_table(name).schema().find_field("v")
+    assert (str(field.field_type), field.required, field.doc) == ("list<long>", True, "stop IDs")
+
+
+@pytest.mark.parametrize("name", ["db.schema_names", "pg_temp.schema_names"])
+def test_written_current_schema_skips_a_missing_schema(connection, name):
+    connection.execute(f"SET search_path = missing, public; CREATE TABLE {name} (v text)")
+    connection.execute(f"INSERT INTO {name} VALUES (current_schema)")
+    assert fetch_rows(connection, f"TABLE {name}") == [("public",)]
+
+
+@pytest.mark.parametrize("type_name", ["char", "char(3)"])
+def test_prepared_char_parameter_loses_only_its_padding(connection, type_name):
+    connection.execute("CREATE TEMP TABLE codes (v text)")
+    connection.execute(f"PREPARE add_code ({type_name}) AS INSERT INTO codes VALUES ($1)")
+    connection.execute("EXECUTE add_code ('ab ')")
+    assert fetch_rows(connection, "TABLE codes") == [("ab",)]
+
+
 def test_table_is_created_in_the_first_schema_that_exists(connection):
     connection.execute('SET search_path = "$user", missing, db')
     connection.execute("CREATE TABLE unqualified AS SELECT 1 AS id")

@@ -13,6 +13,7 @@ mod view_bindings;
 pub(crate) mod virtual_tables;
 mod writes;
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -123,6 +124,18 @@ impl QueryPlanner {
         }
     }
 
+    /// Looks up which schemas of the search path exist, if `query` may depend on that.
+    async fn resolve_current_schema<'a>(
+        &self,
+        session: &'a Session,
+        query: &Query,
+    ) -> Cow<'a, Session> {
+        match query.may_call_function("current_schema") {
+            true => Cow::Owned(self.system_catalog.resolve_search_path(session).boxed().await),
+            false => Cow::Borrowed(session),
+        }
+    }
+
     /// See [`SqlPlanner::plan_or_reuse`] for `find_graph`.
     ///
     /// The futures are boxed because the compiler would otherwise prove each of them `Send` again for
@@ -138,6 +151,7 @@ impl QueryPlanner {
         tables.predictions = predictions;
         let mut marker = None;
         let planned = if let Some(write) = query.get_write() {
+            let session = &self.resolve_current_schema(session, query).await;
             let planned =
                 self.plan_write(session, query, write, parameters, &tables).boxed().await?;
             marker = planned.1;
@@ -145,10 +159,7 @@ impl QueryPlanner {
         } else if query.is_catalog_query() {
             Either::Left(self.plan_catalog_query(session, query, parameters).boxed().await?)
         } else {
-            let session = match query.may_call_function("current_schema") {
-                true => &self.system_catalog.resolve_search_path(session).boxed().await,
-                false => session,
-            };
+            let session = &self.resolve_current_schema(session, query).await;
             self.sql.plan_or_reuse(session, query, parameters, &tables, find_graph).boxed().await?
         };
         if let (Either::Left(planned), Some(limit_bytes)) = (&planned, scan_limit_bytes) {

@@ -62,6 +62,7 @@ impl QueryPlanner {
         let shape = shape_insertion(session, name, write)?;
         let query = query.with_target_columns(Some(shape.get_target_columns()));
         let tables = SnapshotRecorder::new(&self.tables, &self.system_catalog, session);
+        let session = &self.resolve_current_schema(session, &query).await;
         let plan = self.sql.plan(session, &query, parameters, &tables).await?.plan;
         let (schema, mut batches) = (plan.schema(), Vec::new());
         for partition in 0..plan.output_partitioning().partition_count() {

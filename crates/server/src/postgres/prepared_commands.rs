@@ -84,6 +84,8 @@ impl Connection {
         }
         let items = arguments.iter().zip(&types).map(|(argument, value_type)| match value_type {
             None | Some(Type::UNKNOWN) => format!(", ({argument})::text"),
+            // A cast to the type's name would keep one character.
+            Some(Type::BPCHAR) => format!(", rtrim(({argument})::text)"),
             Some(value_type) => format!(", ({argument})::{}::text", format_type(value_type, -1)),
         });
         // The function makes it a catalog query, which needs no ledger.

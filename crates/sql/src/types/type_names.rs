@@ -198,7 +198,9 @@ pub(super) fn round_fraction(value: Bound, precision: u64) -> Result<Bound> {
 pub(crate) fn get_element_name(name: &ast::DataType) -> Option<&ast::DataType> {
     match name {
         ast::DataType::Array(
-            ArrayElemTypeDef::SquareBracket(name, _) | ArrayElemTypeDef::AngleBracket(name),
+            ArrayElemTypeDef::SquareBracket(name, _)
+            | ArrayElemTypeDef::Qualified(name, _)
+            | ArrayElemTypeDef::AngleBracket(name),
         ) => Some(name),
         _ => None,
     }

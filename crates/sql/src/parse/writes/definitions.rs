@@ -165,7 +165,9 @@ impl<'a> WriteParser<'a> {
                 item.refuse_constraint()?;
                 if item.take_words("not null") {
                     table.required_columns.push(name.clone());
-                } else if !item.take_words("null") && item.parse_comment()?.is_none() {
+                } else if let Some(comment) = item.parse_comment()? {
+                    table.column_comments.push((name.clone(), comment));
+                } else if !item.take_words("null") {
                     break item.expect_end()?;
                 }
             }

@@ -98,6 +98,8 @@ pub enum OnCommit {
 pub struct TableDefinition {
     /// The columns that are `NOT NULL`.
     pub required_columns: Vec<String>,
+    /// The name and the comment of each column that has one.
+    pub column_comments: Vec<(String, String)>,
     /// The rules of the first columns.
     pub column_rules: Vec<Option<ColumnRule>>,
     /// The column of each partition field, and its transform as Iceberg names it.
