@@ -71,6 +71,7 @@ impl QueryRequest {
     pub(crate) fn check_temporary_write(&self) -> Result<Option<WriteEffect>> {
         let Some(write) = self.query.get_write() else { return Ok(None) };
         let Some(name) = self.session.find_temporary_target(write) else { return Ok(None) };
+        self.session.check_write_access(write)?;
         let effect = self.session.get_temporary_objects()?.check_write(name, write)?;
         // pandas and Ibis send one statement for each row, which must not cost a write to the ledger.
         let is_constant = matches!(write.action, WriteAction::Insert)

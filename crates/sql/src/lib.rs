@@ -39,8 +39,9 @@ pub use planner::{Description, JSONB_PARAMETER_TYPE, PlannedQuery, SqlPlanner};
 pub use scalar::{LiteralParser, ScalarExpression, TextConverter, compute_comparison_key};
 pub use session::{PinnedObjects, SERVER_VERSION, Session, Setting, StartTimes, TimeZone};
 pub use session::{
-    STAGED_TABLE, StagedKind, StagedWrite, TEMPORARY_NAMESPACE, TemporaryContents, TemporaryObject,
-    TemporaryObjects, TemporaryTable, TemporaryView, UPLOAD_TABLE, WriteEffect,
+    STAGED_TABLE, StagedKind, StagedPhase, StagedWrite, TEMPORARY_NAMESPACE, TableState,
+    TemporaryContents, TemporaryObject, TemporaryObjects, TemporaryTable, TemporaryView,
+    TransactionModes, UPLOAD_TABLE, WriteEffect,
 };
 pub use shoal_functions::error::convert_error;
 pub use shoal_functions::interval_fields::IntervalFields;

@@ -1,6 +1,7 @@
 //! Writes to a catalog. A write is a query whose last stages write files and commit them.
 //!
 //! - `planning` turns a statement into a plan, which the query's graph carries.
+//!   `staged_targets` keeps that of a transaction on the table that its first statement found.
 //! - `data_files` divides rows by their `partitions` and writes them with `statistics`, as `written_files`.
 //!   `row_changes` has the rows that a statement removes, and `conflicts` checks that it still may.
 //! - [`shoal_commit`] commits the winning attempts' files exactly once.
@@ -25,6 +26,7 @@ mod removed_files;
 mod row_changes;
 mod schemas;
 mod snapshots;
+mod staged_targets;
 mod statistics;
 mod temporary;
 mod written_files;

@@ -17,13 +17,15 @@ use shoal_core::{
 use shoal_ledger::{WriteMarker, WrittenTable};
 use shoal_planner::{PlanRef, WriteOperator, WritePhase};
 use shoal_sql::{
-    COLUMN_RULES_PROPERTY, Dialect, OnConflict, Session, TableDefinition, Write, WriteAction,
+    COLUMN_RULES_PROPERTY, Dialect, OnConflict, Session, TableDefinition, TableState, Write,
+    WriteAction,
 };
 use uuid::Uuid;
 
 use crate::columns::{describe_input_columns, find_columns, format_column_rules, map_columns};
 use crate::data_files::RowShaper;
 use crate::schemas::{SchemaBuilder, parse_fields};
+use crate::staged_targets::{check_staged_base, describe_table_state, require_staged_snapshot};
 use crate::{
     Writer, create_result_schema, create_unsupported_error, list_items, report_encoding_error,
 };
@@ -41,6 +43,8 @@ pub struct PreparedWrite {
     pub target_columns: Option<SchemaRef>,
     /// All columns of the table, if the write has files.
     pub table_columns: Option<SchemaRef>,
+    /// The object that has the target's name.
+    pub base: Option<TableState>,
 }
 
 impl PreparedWrite {
@@ -233,6 +237,8 @@ impl Writer {
     ) -> Result<PreparedWrite> {
         let plan_id = rand::random_range(1..=i64::MAX as u64);
         let (namespace, name, existing) = self.resolve_target(session, write).await?;
+        let base = existing.as_ref().map(describe_table_state);
+        check_staged_base(session, write, (&namespace, &name), base.as_ref())?;
         let target = Target { write, namespace, name, existing, plan_id };
         let Target { namespace, existing, .. } = &target;
         let (mut layout, mut input_columns, mut has_rows) = (None, None, false);
@@ -338,6 +344,7 @@ impl Writer {
                 Change::DropNamespace
             }
         };
+        let change = require_staged_snapshot(session, existing.as_ref(), change);
         layout.as_ref().map(RowShaper::new).transpose()?;
         let table_columns = table_fields.map(|fields| Arc::new(Schema::new(fields)));
         let target_columns = input_columns.or(table_columns.clone()).filter(|_| has_rows);
@@ -357,6 +364,7 @@ impl Writer {
             },
             target_columns,
             table_columns,
+            base,
         })
     }
 

@@ -325,6 +325,7 @@ def test_transaction_commits_its_writes_to_one_table_together(cluster):
 
         writer.execute("BEGIN; CREATE TEMP TABLE t (i int); INSERT INTO db.staged VALUES ('b')")
         reader.execute("BEGIN; DROP TABLE db.staged; COMMIT")
-        for sql in ["COMMIT", "TABLE t"]:
-            with pytest.raises(errors.UndefinedTable):
-                writer.execute(sql)
+        with pytest.raises(errors.SerializationFailure):
+            writer.execute("COMMIT")
+        with pytest.raises(errors.UndefinedTable):
+            writer.execute("TABLE t")

@@ -591,8 +591,10 @@ impl EncodedRequest {
             session.set(name, value)?;
         }
         let statements = parse_in_dialect(&self.sql, session.get_dialect())?;
-        let Some(query) = statements.last().and_then(Statement::get_query).cloned() else {
-            return Err(Error::internal("a forwarded statement is not a query"));
+        let query = match statements.last() {
+            Some(Statement::Commit) => session.create_commit_query()?,
+            statement => (statement.and_then(Statement::get_query).cloned())
+                .ok_or_else(|| Error::internal("a forwarded statement is not a query"))?,
         };
         let parameters = decode_parameters(&self.parameters).map_err(convert_error)?;
         Ok(QueryRequest {

@@ -1,12 +1,13 @@
-//! Defers a transaction's writes to one table until `COMMIT`, which makes them one statement.
+//! Defers a transaction's writes to one table until `COMMIT`, which makes them one write.
 
+use arrow::datatypes::SchemaRef;
 use futures::FutureExt;
-use itertools::Itertools;
-use shoal_core::{Error, ErrorKind, Result, split_namespace};
+use shoal_catalog::CatalogObject;
+use shoal_core::{Error, ErrorKind, Result, TableVersion, format_table_name};
 use shoal_server::QueryRequest;
 use shoal_sql::{
-    OnCommit, OnConflict, ROW_IDENTITY_SUFFIX, STAGED_TABLE, Session, StagedKind, StagedWrite,
-    TEMPORARY_NAMESPACE, TableDefinition, TableName, TemporaryObjects, WriteAction,
+    OnCommit, OnConflict, ROW_IDENTITY_SUFFIX, STAGED_TABLE, Session, StagedKind, StagedPhase,
+    StagedWrite, TEMPORARY_NAMESPACE, TableName, TemporaryObjects, Write, WriteAction,
 };
 use shoal_writer::SavedRows;
 
@@ -21,95 +22,101 @@ impl QueryPlanner {
     ) -> Result<TemporaryObjects> {
         let write = query.get_write().ok_or_else(|| Error::internal("no write to stage"))?;
         let (writer, mut write) = (self.get_writer(session, write)?, write.clone());
-        let mut objects = session.get_temporary_objects()?.clone();
-        let dropped = objects.staged_write.as_ref().filter(|it| it.is_target(session, &write));
-        let is_dropped = dropped.is_some_and(|it| it.kind == StagedKind::Drop);
-        let kind = match &mut write.action {
-            WriteAction::CreateTable { on_conflict, .. } if is_dropped => {
+        let earlier = session.get_staged_write();
+        let kind = match (earlier.map(|it| &it.kind), &mut write.action) {
+            (Some(StagedKind::Drop), WriteAction::CreateTable { on_conflict, definition }) => {
                 *on_conflict = OnConflict::Replace;
-                Some(StagedKind::Create)
+                StagedKind::Create(OnConflict::Replace, definition.clone())
             }
-            _ if objects.staged_write.is_some() => None,
-            WriteAction::CreateTable { .. } => Some(StagedKind::Create),
-            WriteAction::Insert => Some(StagedKind::Append),
-            WriteAction::Drop { is_view: false, .. } => Some(StagedKind::Drop),
-            _ => None,
+            (None, WriteAction::CreateTable { on_conflict, definition }) => {
+                StagedKind::Create(*on_conflict, definition.clone())
+            }
+            (None | Some(StagedKind::Append), WriteAction::Insert) => StagedKind::Append,
+            (None, WriteAction::Drop { is_view: false, .. }) => StagedKind::Drop,
+            _ => return Err(report_unsupported_write(&write)),
         };
-        let kind = kind.ok_or_else(|| {
-            let message = format!(
-                "{} cannot run here: a transaction block can only drop, create and insert into one Iceberg table, in that order; use autocommit",
-                write.get_command()
-            );
-            Error::new(ErrorKind::ActiveTransaction, message)
-        })?;
         let tables = SnapshotRecorder::new(&self.tables, &self.system_catalog, session);
-        let source = self.describe_source(session, query, parameters, &tables);
-        let prepared = writer.prepare_write(session, &write, source.boxed()).await?;
+        let source = self.describe_source(session, query, parameters, &tables).boxed().shared();
+        let prepared = writer.prepare_write(session, &write, source.clone().boxed()).await?;
+        let mut objects = session.get_temporary_objects()?.clone();
         let Some((namespace, name)) = prepared.get_changed_table() else { return Ok(objects) };
-        let (catalog, own_namespace) = split_namespace(&namespace);
-        let table =
-            [session.get_catalog_name(catalog), own_namespace, &name].map(quote_name).join(".");
-        let source = format!("SELECT * FROM {TEMPORARY_NAMESPACE}.{}", quote_name(STAGED_TABLE));
-        let mut commit_sql = format!("DROP TABLE {table}");
-        if let Some(schema) = prepared.table_columns {
-            let names = schema.fields().iter().map(|it| (quote_name(it.name()), it.is_nullable()));
-            commit_sql = match &write.action {
-                WriteAction::CreateTable { on_conflict, definition } => {
-                    let verb = if *on_conflict == OnConflict::Replace { "OR REPLACE " } else { "" };
-                    let mut columns =
-                        names.map(|(name, it)| name + if it { " NULL" } else { " NOT NULL" });
-                    let (columns, options) = (columns.join(", "), format_options(definition));
-                    format!("CREATE {verb}TABLE {table} ({columns}){options} AS {source}")
-                }
-                _ => format!("INSERT INTO {table} ({}) {source}", names.map(|it| it.0).join(", ")),
-            };
-            objects.insert_object(
-                STAGED_TABLE,
-                SavedRows::default().create_object(schema, OnCommit::Drop)?,
-            );
+        if earlier.is_some_and(|it| it.namespace != namespace || it.name != name) {
+            return Err(report_unsupported_write(&write));
+        }
+        let phase = match &kind {
+            StagedKind::Create(_, definition) if definition.has_rows => StagedPhase::Creating {
+                is_dropped: earlier.is_some(),
+                source_names: source.await?.fields().iter().map(|it| it.name().clone()).collect(),
+            },
+            _ => StagedPhase::Open,
+        };
+        if let (Some(schema), None) = (prepared.table_columns, objects.find_object(STAGED_TABLE)) {
+            let table = SavedRows::default().create_object(schema, OnCommit::Drop)?;
+            objects.insert_object(STAGED_TABLE, table);
         }
         let search_path = (write.name.len() == 1).then(|| session.qualify_search_path());
-        objects.staged_write =
-            Some(StagedWrite { search_path, namespace, name, kind, commit_sql }.into());
+        let staged = StagedWrite { search_path, namespace, name, base: prepared.base, kind, phase };
+        check_pinned_snapshot(session, &staged).await?;
+        objects.staged_write = Some(staged.into());
         Ok(objects)
     }
 }
 
-/// Returns the table that has the rows of `name`, if the transaction has created that.
+/// Fails if the query of a staged `CREATE TABLE … AS` no longer has the columns that defined the table.
+pub(super) async fn check_staged_source(
+    session: &Session,
+    source: impl Future<Output = Result<SchemaRef>>,
+) -> Result<()> {
+    let phase = session.get_staged_write().map(|it| &it.phase);
+    let Some(StagedPhase::Creating { source_names, .. }) = phase else { return Ok(()) };
+    if source.await?.fields().iter().map(|it| it.name()).eq(source_names) {
+        return Ok(());
+    }
+    let message = "another transaction has changed the columns of the statement's query";
+    Err(Error::new(ErrorKind::WriteConflict, message))
+}
+
+/// Under `REPEATABLE READ`, a drop or a replacement must not discard rows that the transaction cannot see.
+async fn check_pinned_snapshot(session: &Session, staged: &StagedWrite) -> Result<()> {
+    let key = (staged.namespace.clone(), staged.name.clone());
+    let pinned = session.get_pinned_objects().and_then(|it| it.find_object(&key));
+    let Some(CatalogObject::Table(versions)) = pinned else { return Ok(()) };
+    let snapshot_id = versions.load_table(&TableVersion::Current).await?.get_snapshot_id();
+    if matches!(staged.kind, StagedKind::Append)
+        || snapshot_id == staged.base.as_ref().and_then(|it| it.snapshot_id)
+    {
+        return Ok(());
+    }
+    let name = format_table_name(&key.0, &key.1);
+    let message = format!("another transaction has changed \"{name}\" since this one read it");
+    Err(Error::new(ErrorKind::WriteConflict, message))
+}
+
+fn report_unsupported_write(write: &Write) -> Error {
+    let message = format!(
+        "{} cannot run here: a transaction block can only drop, create and insert into one Iceberg table, in that order; use autocommit",
+        write.get_command()
+    );
+    Error::new(ErrorKind::ActiveTransaction, message)
+}
+
+/// Returns the table that has the rows of `name`, if an earlier statement of the transaction has created that.
 pub(super) fn find_staged_table(session: &Session, name: &TableName) -> Result<Option<TableName>> {
     let table_name = name.name.strip_suffix(ROW_IDENTITY_SUFFIX).unwrap_or(&name.name);
     let is_written = |it: &&StagedWrite| it.namespace == name.namespace && it.name == table_name;
     let Some(staged) = session.get_staged_write().filter(is_written) else { return Ok(None) };
     session.get_grants().check_table(&name.namespace, table_name)?;
-    let rows = session.find_temporary_object(STAGED_TABLE).and_then(|it| it.get_table());
-    let has_rows = rows.is_some_and(|it| it.size_bytes > 0);
-    let (kind, cause) = match staged.kind {
-        StagedKind::Create => {
+    let (kind, cause) = match (&staged.phase, &staged.kind) {
+        (StagedPhase::Creating { is_dropped: true, .. }, _)
+        | (StagedPhase::Open, StagedKind::Drop) => (ErrorKind::UndefinedTable, "dropped it"),
+        (StagedPhase::Open, StagedKind::Create(..)) => {
             let (namespace, version) = (TEMPORARY_NAMESPACE.to_owned(), name.version.clone());
             return Ok(Some(TableName { namespace, name: STAGED_TABLE.to_owned(), version }));
         }
-        StagedKind::Append if !has_rows => return Ok(None),
-        StagedKind::Drop => (ErrorKind::UndefinedTable, "dropped it"),
-        StagedKind::Append => (ErrorKind::ActiveTransaction, "inserted into it; commit first"),
+        (StagedPhase::Open, StagedKind::Append) if session.has_staged_rows() => {
+            (ErrorKind::ActiveTransaction, "inserted into it; commit first")
+        }
+        _ => return Ok(None),
     };
     Err(Error::new(kind, format!("cannot read \"{name}\", because this transaction has {cause}")))
-}
-
-fn format_options(definition: &TableDefinition) -> String {
-    let comment =
-        definition.comment.iter().map(|it| format!(" COMMENT '{}'", it.replace('\'', "''")));
-    let format_field = |(column, transform): &(String, String)| match transform.split_once('[') {
-        Some((name, size)) => {
-            format!("{name}({}, {})", quote_name(column), size.trim_end_matches(']'))
-        }
-        None => format!("{transform}({})", quote_name(column)),
-    };
-    let fields = Some(definition.partitioning.iter().map(format_field).join(", "));
-    comment
-        .chain(fields.filter(|it| !it.is_empty()).map(|it| format!(" PARTITIONED BY ({it})")))
-        .collect()
-}
-
-fn quote_name(name: &str) -> String {
-    format!("\"{}\"", name.replace('"', "\"\""))
 }

@@ -18,6 +18,7 @@ use shoal_writer::{InsertionShape, SavedRows, define_columns};
 
 use super::QueryPlanner;
 use super::resolver::SnapshotRecorder;
+use super::staged_writes::check_staged_source;
 
 impl QueryPlanner {
     pub(super) async fn plan_temporary_write(
@@ -34,6 +35,8 @@ impl QueryPlanner {
         let shape = match write.action {
             WriteAction::Insert => shape_insertion(session, name, write)?,
             _ if name == STAGED_TABLE => {
+                let source = self.describe_source(session, query, parameters, tables);
+                check_staged_source(session, source).await?;
                 let schema = session.get_temporary_objects()?.get_object(name)?.schema.clone();
                 InsertionShape::new(schema, &[], query.get_dialect())?
             }

@@ -147,20 +147,13 @@ impl QueryPlanner {
     }
 
     pub(super) fn get_writer(&self, session: &Session, write: &Write) -> Result<&Writer> {
-        let is_read_only = |name| session.show(name).is_ok_and(|it| it.value == "on");
-        let cause = match &self.writer {
-            None => "this node is read-only, because it was started without --allow-writes",
-            Some(_)
-                if is_read_only("transaction_read_only")
-                    || is_read_only("default_transaction_read_only") =>
-            {
-                "the session is read-only"
-            }
-            Some(writer) => return Ok(writer),
-        };
-        Err(Error::new(
-            ErrorKind::ReadOnly,
-            format!("cannot execute {}: {cause}", write.get_command()),
-        ))
+        session.check_write_access(write)?;
+        self.writer.as_deref().ok_or_else(|| {
+            let message = format!(
+                "cannot execute {}: this node is read-only, because it was started without --allow-writes",
+                write.get_command()
+            );
+            Error::new(ErrorKind::ReadOnly, message)
+        })
     }
 }

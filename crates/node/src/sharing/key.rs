@@ -25,7 +25,9 @@ pub(crate) fn derive_sharing_key(
         return None;
     }
     let mut settings = session.get_settings();
-    settings.remove("application_name");
+    for name in ["application_name", "transaction_isolation", "transaction_read_only"] {
+        settings.remove(name);
+    }
     let parameters =
         if parameters.is_empty() { Vec::new() } else { encode_parameters(parameters).ok()? };
     let limits = (run_time, memory_bytes, spill_bytes, result_bytes, scan_bytes);

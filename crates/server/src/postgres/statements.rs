@@ -85,7 +85,7 @@ impl Connection {
         }
         self.users.apply_changes(&mut self.transaction);
         self.transaction.check_statement(Some(&statement))?;
-        self.transaction.start_statement();
+        self.transaction.start_statement(statement.get_query().is_some());
         self.result_query_id = None;
         self.renew_temporary_objects().await?;
         let tag = match statement {
@@ -169,22 +169,18 @@ impl Connection {
                 self.portals.retain(|_, portal| portal.savepoint_count < number);
                 "ROLLBACK"
             }
-            Statement::Begin { isolation_level } => {
-                if let Some(level) = isolation_level {
-                    self.transaction.set_isolation_level(level)?;
-                }
-                self.transaction.status = TransactionStatus::Transaction;
-                "BEGIN"
+            Statement::Begin(modes) => self.transaction.begin_block(&modes).map(|()| "BEGIN")?,
+            Statement::SetTransaction { modes, is_default } => {
+                self.transaction.set_modes(&modes, is_default).map(|()| "SET")?
             }
             Statement::Commit => self.end_transaction(true).await?,
             Statement::Rollback => self.finish_transaction(false),
             Statement::ChainTransaction { is_commit } => {
                 self.transaction.check_explicit("AND CHAIN")?;
-                let level = self.transaction.get_session().show("transaction_isolation")?.value;
+                let modes = self.transaction.get_session().get_transaction_modes();
                 let tag = self.end_transaction(is_commit).await?;
-                self.transaction.set_isolation_level(&level)?;
-                self.transaction.status = TransactionStatus::Transaction;
-                self.transaction.start_statement();
+                self.transaction.begin_block(&modes)?;
+                self.transaction.start_statement(false);
                 tag
             }
             Statement::Deallocate { name } => self.deallocate_statements(name.as_deref())?,

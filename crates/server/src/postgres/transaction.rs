@@ -7,7 +7,9 @@ use std::time::SystemTime;
 
 use pgwire::messages::response::TransactionStatus;
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_sql::{PinnedObjects, Session, StartTimes, Statement, TemporaryObjects};
+use shoal_sql::{
+    PinnedObjects, Session, StartTimes, Statement, TemporaryObjects, TransactionModes,
+};
 
 use crate::Permit;
 use crate::request_memory::SessionMemory;
@@ -25,6 +27,8 @@ pub(super) struct Transaction {
     started_at: Option<SystemTime>,
     /// What the transaction has read under `REPEATABLE READ`. No savepoint undoes that.
     pinned_objects: Option<PinnedObjects>,
+    /// Whether the explicit transaction has run a query, after which its modes can only be restricted.
+    has_run_query: bool,
     /// From the oldest to the newest.
     savepoints: Vec<Savepoint>,
     /// The number of savepoints that the session has ever created.
@@ -65,6 +69,7 @@ impl Transaction {
             has_unreported_changes: true,
             started_at: None,
             pinned_objects: None,
+            has_run_query: false,
             savepoints: Vec::new(),
             savepoint_count: 0,
             memory,
@@ -84,19 +89,57 @@ impl Transaction {
         Ok(())
     }
 
-    /// Sets the times that the next statement's `now()` and `statement_timestamp()` return.
-    pub(super) fn start_statement(&mut self) {
+    /// Sets the times that the next statement's `now()` and `statement_timestamp()` return, and the
+    /// snapshots that it reads.
+    pub(super) fn start_statement(&mut self, has_query: bool) {
         let statement = SystemTime::now();
         let transaction = *self.started_at.get_or_insert(statement);
         self.session.set_start_times(Some(StartTimes { transaction, statement }));
-        if self.session.is_repeatable_read() && self.status != TransactionStatus::Idle {
-            self.pinned_objects.get_or_insert_default();
-        }
+        self.has_run_query |= has_query && self.status != TransactionStatus::Idle;
+        self.pinned_objects = (self.session.is_repeatable_read())
+            .then(|| self.pinned_objects.take().unwrap_or_default());
         self.session.set_pinned_objects(self.pinned_objects.clone());
     }
 
-    pub(super) fn set_isolation_level(&mut self, level: &str) -> Result<()> {
-        self.change_settings(true, |session| session.set("transaction_isolation", level))
+    /// Lets the following statements see a write that has committed within an implicit transaction.
+    pub(super) fn release_snapshots(&mut self) {
+        self.pinned_objects = None;
+        self.session.set_pinned_objects(None);
+    }
+
+    /// Starts a transaction block, whose modes no later change of the defaults affects.
+    pub(super) fn begin_block(&mut self, modes: &TransactionModes) -> Result<()> {
+        if self.status != TransactionStatus::Idle {
+            return self.set_modes(modes, false);
+        }
+        self.session.set_transaction_modes(modes, false);
+        self.session.set_transaction_modes(&self.session.get_transaction_modes(), false);
+        self.status = TransactionStatus::Transaction;
+        Ok(())
+    }
+
+    /// See [`Session::set_transaction_modes`].
+    pub(super) fn set_modes(&mut self, modes: &TransactionModes, is_default: bool) -> Result<()> {
+        self.change_settings(!is_default, |session| {
+            session.set_transaction_modes(modes, is_default);
+            Ok(())
+        })
+    }
+
+    /// Applies PostgreSQL's rules to a change of the block's modes from `previous`.
+    fn check_mode_change(&mut self, previous: &TransactionModes) -> Result<()> {
+        let modes = self.session.get_transaction_modes();
+        // `RESET` has made the mode follow its default again.
+        self.session.set_transaction_modes(&modes, false);
+        let subject = match modes {
+            _ if !self.has_run_query && self.savepoints.is_empty() => return Ok(()),
+            _ if modes.isolation_level != previous.isolation_level => "isolation level",
+            _ if modes.is_read_only < previous.is_read_only => "READ WRITE mode",
+            _ => return Ok(()),
+        };
+        let message =
+            format!("a transaction's {subject} must be set before any query or savepoint");
+        Err(Error::new(ErrorKind::ActiveTransaction, message))
     }
 
     pub(super) fn get_savepoint_count(&self) -> u64 {
@@ -172,8 +215,15 @@ impl Transaction {
             *settings = Some(Box::new(SavedSettings { current, on_commit, _permit }));
         }
         self.has_unreported_changes = true;
+        let previous_modes = self.session.get_transaction_modes();
         change(&mut self.session)?;
-        if is_local { Ok(()) } else { change(&mut outcomes.on_commit) }
+        if !is_local {
+            change(&mut outcomes.on_commit)?;
+        }
+        match self.status {
+            TransactionStatus::Idle => Ok(()),
+            _ => self.check_mode_change(&previous_modes),
+        }
     }
 
     /// Applies a change that neither a commit nor a rollback undoes.
@@ -215,7 +265,7 @@ impl Transaction {
 
     pub(super) fn finish(&mut self, is_commit: bool) {
         self.status = TransactionStatus::Idle;
-        (self.started_at, self.pinned_objects, self.savepoints) = (None, None, Vec::new());
+        (self.started_at, self.has_run_query, self.savepoints) = (None, false, Vec::new());
         if let Some(outcomes) = self.outcomes.take() {
             self.session = if is_commit { outcomes.on_commit } else { outcomes.on_rollback };
             self.has_unreported_changes = true;
@@ -230,7 +280,8 @@ impl Transaction {
             self.temporary_permits[1] = Some(permit);
         }
         self.session.set_start_times(None);
-        self.session.set_pinned_objects(None);
+        self.session.reset_transaction_modes();
+        self.release_snapshots();
     }
 }
 

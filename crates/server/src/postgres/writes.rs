@@ -2,10 +2,8 @@
 
 use datafusion::scalar::ScalarValue;
 use pgwire::messages::response::TransactionStatus;
-use shoal_core::{Error, Result};
-use shoal_sql::{
-    Query, STAGED_TABLE, Statement, TemporaryObjects, WriteAction, WriteEffect, parse,
-};
+use shoal_core::Result;
+use shoal_sql::{Query, StagedPhase, TemporaryObjects, WriteEffect};
 
 use super::connection::Connection;
 use super::statements::{Outcome, run_interruptibly};
@@ -33,12 +31,8 @@ impl Connection {
         parameters: &[ScalarValue],
     ) -> Result<bool, Failure> {
         let write = query.get_write().expect("the caller has a write");
-        let target = self.transaction.get_session().find_temporary_target(write);
-        let is_staged = target == Some(STAGED_TABLE)
-            && !matches!(write.action, WriteAction::CreateTable { .. });
         if self.transaction.status == TransactionStatus::Idle
-            || is_staged
-            || target.is_some_and(|it| it != STAGED_TABLE)
+            || self.transaction.get_session().find_temporary_target(write).is_some()
         {
             return Ok(true);
         }
@@ -59,29 +53,32 @@ impl Connection {
                 let mut result = self.wait_for_result(query_id).await?;
                 self.result_query_id = None;
                 if effect.is_none() {
+                    self.transaction.release_snapshots();
                     return Ok(result.read_written_count().await? as u64);
                 }
                 Some(query_id)
             }
         };
         let change = self.service.get_write_service()?.change_temporary_objects(request, query_id);
-        let (objects, row_count) =
+        let (mut objects, row_count) =
             run_interruptibly(change, &mut self.wire, &mut self.cancel).await?;
+        objects.set_staged_phase(StagedPhase::Open);
         self.set_temporary_objects(objects)?;
         Ok(row_count)
     }
 
     /// Commits the transaction's write to a catalog, if it has one. A failure rolls the transaction back.
     pub(super) async fn commit_staged_write(&mut self) -> Result<(), Failure> {
+        if self.transaction.get_session().get_staged_write().is_none() {
+            return Ok(());
+        }
         let mut session = self.transaction.get_session().clone();
         let mut objects = session.get_temporary_objects()?.clone();
-        let Some(staged) = objects.staged_write.take() else { return Ok(()) };
+        objects.set_staged_phase(StagedPhase::Committing);
         session.set_temporary_objects(objects);
         // What the transaction has pinned must not keep this statement from being forwarded.
         session.set_pinned_objects(None);
-        let Some(Statement::Query(query)) = parse(&staged.commit_sql)?.pop() else {
-            return Err(Error::internal("the staged write is not a statement").into());
-        };
+        let query = session.create_commit_query()?;
         let outcome = self.execute_write(QueryRequest::new(session, query, Vec::new())).await;
         outcome.map(drop).inspect_err(|_| _ = self.finish_transaction(false))
     }

@@ -58,6 +58,9 @@ impl Shell {
                 Statement::Set { name, value, is_local: false } => {
                     self.session.set(&name, &value)?;
                 }
+                Statement::SetTransaction { modes, is_default: true } => {
+                    self.session.set_transaction_modes(&modes, true);
+                }
                 Statement::Reset { name } => self.session.reset(name.as_deref())?,
                 Statement::Show { name: Some(name) } => {
                     let name = self.session.show(&name)?.name;

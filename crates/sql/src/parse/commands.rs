@@ -9,6 +9,7 @@ use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
 
 use super::{create_query, create_unsupported_error, cursors, fold_identifier, fold_object_name};
+use crate::TransactionModes;
 use crate::dialects::Dialect;
 use crate::parse::{Reattach, Statement};
 
@@ -73,7 +74,7 @@ pub(super) fn convert_statement(
             Statement::Show { name: (name != "all").then_some(name) }
         }
         Parsed::StartTransaction { modes, statements, .. } if statements.is_empty() => {
-            Statement::Begin { isolation_level: find_isolation_level(&modes)? }
+            Statement::Begin(convert_transaction_modes(&modes)?)
         }
         Parsed::Commit { chain: false, .. } => Statement::Commit,
         Parsed::Rollback { chain: false, savepoint: None } => Statement::Rollback,
@@ -142,15 +143,23 @@ fn is_option_enabled(options: &[ast::UtilityOption], name: &str) -> bool {
 }
 
 /// Tables are pinned one by one, which is not `SERIALIZABLE`.
-fn find_isolation_level(modes: &[TransactionMode]) -> Result<Option<&'static str>> {
+fn convert_transaction_modes(modes: &[TransactionMode]) -> Result<TransactionModes> {
     use TransactionIsolationLevel::{ReadCommitted, ReadUncommitted, RepeatableRead};
-    modes.iter().try_fold(None, |level, mode| match mode {
-        TransactionMode::IsolationLevel(ReadCommitted) => Ok(Some("read committed")),
-        TransactionMode::IsolationLevel(ReadUncommitted) => Ok(Some("read uncommitted")),
-        TransactionMode::IsolationLevel(RepeatableRead) => Ok(Some("repeatable read")),
-        TransactionMode::IsolationLevel(_) => Err(create_unsupported_error(&mode.to_string())),
-        TransactionMode::AccessMode(_) => Ok(level),
-    })
+    let mut converted = TransactionModes::default();
+    for mode in modes {
+        match mode {
+            TransactionMode::IsolationLevel(
+                level @ (ReadCommitted | ReadUncommitted | RepeatableRead),
+            ) => converted.isolation_level = Some(level.to_string().to_lowercase()),
+            TransactionMode::IsolationLevel(_) => {
+                return Err(create_unsupported_error(&mode.to_string()));
+            }
+            TransactionMode::AccessMode(access) => {
+                converted.is_read_only = Some(*access == ast::TransactionAccessMode::ReadOnly)
+            }
+        }
+    }
+    Ok(converted)
 }
 
 fn join_setting_name(parts: Vec<String>) -> String {
@@ -179,7 +188,8 @@ fn convert_set(set: Set) -> Result<Statement> {
     let (name, values, is_local) = match set {
         Set::SingleAssignment { scope, variable, values, .. } => {
             let name = join_setting_name(fold_object_name(&variable));
-            let is_local = scope == Some(ContextModifier::Local) || name == "transaction_isolation";
+            let is_local = scope == Some(ContextModifier::Local)
+                || matches!(&*name, "transaction_isolation" | "transaction_read_only");
             (name, values, is_local)
         }
         Set::SetTimeZone { local, value } => ("timezone".to_owned(), vec![value], local),
@@ -187,14 +197,8 @@ fn convert_set(set: Set) -> Result<Statement> {
             ("client_encoding".to_owned(), vec![Expr::Identifier(charset_name)], false)
         }
         Set::SetTransaction { modes, snapshot: None, session } => {
-            let name =
-                if session { "default_transaction_isolation" } else { "transaction_isolation" };
-            return Ok(match find_isolation_level(&modes)? {
-                Some(level) => {
-                    Statement::Set { name: name.into(), value: level.into(), is_local: !session }
-                }
-                None => Statement::NoOp { tag: "SET" },
-            });
+            let modes = convert_transaction_modes(&modes)?;
+            return Ok(Statement::SetTransaction { modes, is_default: session });
         }
         _ => return Err(create_unsupported_error("this form of SET")),
     };

@@ -8,6 +8,7 @@ use datafusion::sql::sqlparser::ast;
 use shoal_core::{Error, ErrorKind, QueryId, Result, split_namespace};
 
 use super::{TableMention, Write};
+use crate::TransactionModes;
 use crate::dialects::Dialect;
 
 /// One parsed statement. No variant can read outside the catalog.
@@ -74,9 +75,13 @@ pub enum Statement {
         namespace: String,
     },
     /// `BEGIN` or `START TRANSACTION`.
-    Begin {
-        /// The transaction's value of `transaction_isolation`, if it states one.
-        isolation_level: Option<&'static str>,
+    Begin(TransactionModes),
+    /// `SET TRANSACTION`, or `SET SESSION CHARACTERISTICS AS TRANSACTION`.
+    SetTransaction {
+        /// The modes that the statement names.
+        modes: TransactionModes,
+        /// Whether they apply to later transactions instead of the current one.
+        is_default: bool,
     },
     /// `COMMIT` or `END`.
     Commit,

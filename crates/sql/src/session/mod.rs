@@ -3,7 +3,9 @@
 mod catalogs;
 mod pinned_objects;
 mod settings;
+mod staged_write;
 mod temporary_objects;
+mod transaction_modes;
 mod trino_properties;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,10 +17,13 @@ pub use shoal_functions::time_zone::TimeZone;
 use self::catalogs::CATALOG_SETTING;
 pub use self::pinned_objects::PinnedObjects;
 use self::settings::{DEFINITIONS, find_definition, parse_name_list, parse_timeout};
+pub use self::staged_write::{STAGED_TABLE, StagedKind, StagedPhase, StagedWrite, TableState};
 pub use self::temporary_objects::{
-    STAGED_TABLE, StagedKind, StagedWrite, TEMPORARY_NAMESPACE, TemporaryContents, TemporaryObject,
-    TemporaryObjects, TemporaryTable, TemporaryView, UPLOAD_TABLE, WriteEffect,
+    TEMPORARY_NAMESPACE, TemporaryContents, TemporaryObject, TemporaryObjects, TemporaryTable,
+    TemporaryView, UPLOAD_TABLE, WriteEffect,
 };
+pub use self::transaction_modes::TransactionModes;
+use self::transaction_modes::{DEFAULT_MODE_SETTINGS, MODE_SETTINGS};
 use crate::{Dialect, Query};
 
 /// The PostgreSQL version that clients are told.
@@ -59,6 +64,7 @@ pub struct Session {
     pinned_objects: Option<PinnedObjects>,
     /// `None` if the protocol keeps no state between statements.
     temporary_objects: Option<TemporaryObjects>,
+    is_in_stateless_transaction: bool,
     /// The namespaces of the search path that do not exist. Without a listing, that is the user's.
     missing_namespaces: Result<BTreeSet<String>>,
 }
@@ -84,6 +90,7 @@ impl Session {
             start_times,
             pinned_objects,
             temporary_objects: None,
+            is_in_stateless_transaction: false,
             missing_namespaces,
         }
     }
@@ -109,11 +116,6 @@ impl Session {
     /// Returns the value of [`Self::set_pinned_objects`].
     pub fn get_pinned_objects(&self) -> Option<&PinnedObjects> {
         self.pinned_objects.as_ref()
-    }
-
-    /// Returns whether `transaction_isolation` is `repeatable read`.
-    pub fn is_repeatable_read(&self) -> bool {
-        self.get_value("transaction_isolation") == "repeatable read"
     }
 
     /// Returns whether `client_min_messages` lets notices through.
@@ -191,13 +193,13 @@ impl Session {
         Ok(())
     }
 
-    /// Restores one setting, or all of them if `name` is `None`.
+    /// Restores one setting, or all but the transaction's modes if `name` is `None`.
     pub fn reset(&mut self, name: Option<&str>) -> Result<()> {
         match name {
             Some(name) => {
                 drop(self.resolve_setting(name)?.map(|it| self.overrides.remove(it.name)))
             }
-            None => self.overrides.clear(),
+            None => self.overrides.retain(|name, _| MODE_SETTINGS.contains(name)),
         }
         Ok(())
     }
@@ -281,8 +283,8 @@ impl Session {
     pub(crate) fn get_value(&self, name: &'static str) -> &str {
         match self.overrides.get(name).or(self.defaults.get(name)) {
             Some(value) => value,
-            None if name == "transaction_isolation" => {
-                self.get_value("default_transaction_isolation")
+            None if let Some(index) = MODE_SETTINGS.iter().position(|it| *it == name) => {
+                self.get_value(DEFAULT_MODE_SETTINGS[index])
             }
             None => find_definition(name).map_or("", |definition| definition.default),
         }

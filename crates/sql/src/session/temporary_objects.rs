@@ -5,16 +5,14 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use serde::{Deserialize, Serialize};
-use shoal_core::{Error, ErrorKind, Result, qualify_namespace};
+use shoal_core::{Error, ErrorKind, Result};
 
-use crate::{OnCommit, OnConflict, Session, Write, WriteAction};
+use crate::{OnCommit, OnConflict, STAGED_TABLE, Session, StagedWrite, Write, WriteAction};
 
 /// The namespace in which each session finds its own temporary objects.
 pub const TEMPORARY_NAMESPACE: &str = "pg_temp";
 /// The temporary table that has the rows of an upload, for the one statement that writes them.
 pub const UPLOAD_TABLE: &str = "$upload";
-/// The temporary table that has the rows of a [`StagedWrite`].
-pub const STAGED_TABLE: &str = "$staged";
 /// An upper bound on the memory of a column's definition, without its name.
 const COLUMN_BYTES: usize = 256;
 
@@ -24,47 +22,6 @@ pub struct TemporaryObjects {
     objects: Arc<BTreeMap<String, Arc<TemporaryObject>>>,
     /// What the current transaction has written to a catalog.
     pub staged_write: Option<Arc<StagedWrite>>,
-}
-
-/// The statements of a transaction on one table of a catalog, which changes only at the commit.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct StagedWrite {
-    /// The qualified search path by which the table was found, if it was named without a namespace.
-    pub search_path: Option<Vec<String>>,
-    /// The table's qualified namespace.
-    pub namespace: String,
-    /// Its name in that.
-    pub name: String,
-    /// What the statements amount to.
-    pub kind: StagedKind,
-    /// The one statement that has their effect. It reads [`STAGED_TABLE`].
-    pub commit_sql: String,
-}
-
-/// What a [`StagedWrite`] does to its table.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum StagedKind {
-    /// It drops the table.
-    Drop,
-    /// It creates or replaces the table, which then has only the staged rows.
-    Create,
-    /// It adds the staged rows.
-    Append,
-}
-
-impl StagedWrite {
-    /// Returns whether `write` names the same table.
-    pub fn is_target(&self, session: &Session, write: &Write) -> bool {
-        write.name.last() == Some(&self.name)
-            && match &write.name[..] {
-                [_] => self.search_path == Some(session.qualify_search_path()),
-                [namespace, _] => session.qualify_namespace(namespace) == self.namespace,
-                [catalog, namespace, _] => session
-                    .resolve_catalog(catalog)
-                    .is_ok_and(|it| qualify_namespace(it, namespace) == self.namespace),
-                _ => false,
-            }
-    }
 }
 
 /// A temporary table or view.
@@ -334,30 +291,18 @@ impl Session {
 
     /// Returns the name of the object of `write`, if that is temporary.
     pub fn find_temporary_target<'a>(&self, write: &'a Write) -> Option<&'a str> {
-        let find_staged_table = || {
-            let staged = self.get_staged_write().filter(|it| it.kind != StagedKind::Drop)?;
-            staged.is_target(self, write).then_some(STAGED_TABLE)
-        };
         match (&write.action, &write.name[..]) {
             (WriteAction::CreateSchema { .. } | WriteAction::DropSchema { .. }, _) => None,
             (_, [.., namespace, name]) if namespace == TEMPORARY_NAMESPACE => Some(name),
-            (WriteAction::CreateTable { definition, .. }, _) => {
-                find_staged_table().filter(|_| definition.has_rows)
-            }
+            (WriteAction::CreateTable { .. }, _) => self.find_staged_target(write),
             (WriteAction::CreateView { .. }, _) => None,
             (_, [name]) if self.find_temporary_object(name).is_some() => Some(name),
-            (WriteAction::Insert | WriteAction::Tune { .. }, _) => find_staged_table(),
-            _ => None,
+            _ => self.find_staged_target(write),
         }
     }
 
     /// Returns the search path, with each namespace qualified by the session's catalog.
     pub fn qualify_search_path(&self) -> Vec<String> {
         self.get_search_path().iter().map(|it| self.qualify_namespace(it)).collect()
-    }
-
-    /// Returns what the current transaction has written to a catalog.
-    pub fn get_staged_write(&self) -> Option<&StagedWrite> {
-        self.temporary_objects.as_ref()?.staged_write.as_deref()
     }
 }

@@ -7,8 +7,8 @@ use shoal_sql::{Session, Statement, substitute_parameters};
 
 use super::client_session::find_prepared_statement;
 use super::execution::Task;
+use super::transactions::{create_transaction_id, find_transaction_id};
 use crate::QueryService;
-use crate::http::access::get_header;
 use crate::parsing::{Script, parse_script};
 
 /// Clients do not decode the name of a property.
@@ -71,7 +71,7 @@ pub(super) fn get_only_statement(script: &Script) -> Result<&Statement> {
 
 fn run_command(session: &Session, headers: &HeaderMap, command: &Statement) -> Result<Update> {
     let encode = |text: &str| utf8_percent_encode(text, ENCODED_BYTES).to_string();
-    let format_entry = |name, value| format!("{}={}", encode(name), encode(value));
+    let format_entry = |name: &str, value: &str| format!("{}={}", encode(name), encode(value));
     let (name, changes) = match command {
         Statement::Use { database, namespace } => {
             let database = database.as_deref().unwrap_or(session.get_database());
@@ -96,13 +96,24 @@ fn run_command(session: &Session, headers: &HeaderMap, command: &Statement) -> R
             find_prepared_statement(headers, name)?;
             ("DEALLOCATE", vec![("x-trino-deallocated-prepare", encode(name))])
         }
-        // Each statement pins its own snapshots, so a transaction has no state.
-        Statement::Begin { isolation_level } if *isolation_level != Some("repeatable read") => {
-            let id = uuid::Uuid::new_v4().to_string();
+        Statement::SetTransaction { modes, is_default: true } => {
+            let mut changed = session.clone();
+            changed.set_transaction_modes(modes, true);
+            let names = ["default_transaction_isolation", "default_transaction_read_only"];
+            let is_named = [modes.isolation_level.is_some(), modes.is_read_only.is_some()];
+            let mut changes = Vec::new();
+            for (name, _) in names.into_iter().zip(is_named).filter(|it| it.1) {
+                changes
+                    .push(("x-trino-set-session", format_entry(name, &changed.show(name)?.value)));
+            }
+            ("SET SESSION", changes)
+        }
+        Statement::Begin(modes) => {
+            let id = create_transaction_id(session, headers, modes)?;
             ("START TRANSACTION", vec![("x-trino-started-transaction-id", id)])
         }
         Statement::Commit | Statement::Rollback => {
-            if get_header(headers, "x-trino-transaction-id").is_none_or(|id| id == "NONE") {
+            if find_transaction_id(headers).is_none() {
                 let message = "no transaction is in progress";
                 return Err(Error::new(ErrorKind::NoActiveTransaction, message));
             }
@@ -120,7 +131,7 @@ fn run_command(session: &Session, headers: &HeaderMap, command: &Statement) -> R
             let message = format!("{header} cannot hold a name with a control character");
             Error::new(ErrorKind::InvalidParameter, message)
         })?;
-        headers.insert(header, value);
+        headers.append(header, value);
     }
     Ok(Update { name, headers })
 }

@@ -39,6 +39,7 @@ fn classify_error(kind: ErrorKind) -> (&'static str, u32) {
         NumericOverflow => ("NUMERIC_VALUE_OUT_OF_RANGE", 19),
         NoActiveTransaction => ("NOT_IN_TRANSACTION", 21),
         ReadOnly => ("READ_ONLY_VIOLATION", 23),
+        ActiveTransaction => ("AUTOCOMMIT_WRITE_CONFLICT", 25),
         CardinalityViolation => ("SUBQUERY_MULTIPLE_ROWS", 28),
         UndefinedTable => ("TABLE_NOT_FOUND", 46),
         UndefinedColumn => ("COLUMN_NOT_FOUND", 47),

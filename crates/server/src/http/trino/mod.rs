@@ -16,6 +16,7 @@ mod execution;
 mod read_ahead;
 mod responses;
 mod tokens;
+mod transactions;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,7 +28,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use serde_json::{Value, json};
 use shoal_core::{Error, ErrorKind, Result, WorkloadClass};
-use shoal_sql::Statement;
+use shoal_sql::{Query, Statement};
 use tokio::time::sleep;
 
 use self::client_session::{ClientSession, has_parametric_datetime};
@@ -36,6 +37,7 @@ use self::execution::{Execution, PendingStatement, is_poll_failure};
 pub(super) use self::read_ahead::ReadAhead;
 use self::responses::{Reply, Responder};
 use self::tokens::{Position, Token};
+use self::transactions::check_transaction;
 use super::Service;
 use super::access::User;
 use super::error::ApiError;
@@ -96,10 +98,13 @@ async fn open_statement(
         Decision::Complete(update) => return Ok(Reply::Updated(update)),
         Decision::Defer { task, sql, script } => (task, sql, script),
     };
-    let is_write = script
-        .get_only_statement()
-        .and_then(Statement::get_query)
-        .is_some_and(|it| it.get_write().is_some());
+    let write =
+        script.get_only_statement().and_then(Statement::get_query).and_then(Query::get_write);
+    if let Err(error) = check_transaction(&session, headers, write) {
+        service.record_rejection(&session, &sql, &error).await;
+        return Err(error);
+    }
+    let is_write = write.is_some();
     if let Some(Statement::Query(query)) = script.get_only_statement()
         && !is_write
         && session.get_workload_class() == WorkloadClass::Dashboard

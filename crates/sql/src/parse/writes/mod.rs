@@ -73,7 +73,7 @@ pub enum WriteAction {
 }
 
 /// What `CREATE` does if the name is taken.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OnConflict {
     /// The default.
     Fail,
@@ -94,7 +94,7 @@ pub enum OnCommit {
 }
 
 /// The parts of `CREATE TABLE` other than its columns' names and types.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TableDefinition {
     /// The columns that are `NOT NULL`.
     pub required_columns: Vec<String>,

@@ -1,0 +1,238 @@
+"""A transaction writes the table that it found, and its modes hold in every protocol."""
+
+import itertools
+
+import psycopg
+import pytest
+import requests
+import trino
+from adbc_driver_flightsql import dbapi as flight
+from psycopg import errors
+from trino.transaction import IsolationLevel
+
+from shoal_verify.postgres import run_postgres
+from support.local_nodes import call_api
+from support.trino_client import connect_trino
+from support.trino_client import fetch_rows as fetch_trino_rows
+
+TABLE_NUMBERS = itertools.count()
+SWAP = "CREATE TABLE {t}_next AS SELECT 7 AS id; DROP TABLE {t}; ALTER TABLE {t}_next RENAME TO {name}"
+
+
+@pytest.fixture
+def table(connection):
+    name = f"db.transacted_{next(TABLE_NUMBERS)}"
+    connection.execute(f"CREATE TABLE {name} AS SELECT * FROM (VALUES (1), (2), (3)) AS v(id)")
+    return name
+
+
+@pytest.fixture(params=[0, 1], ids=["local", "forwarded"])
+def writer(cluster, request):
+    with cluster.connect(request.param) as connection:
+        yield connection
+
+
+def list_ids(connection, table):
+    return [row[0] for row in connection.execute(f"SELECT id FROM {table} ORDER BY 1")]
+
+
+def test_replacement_reads_the_table_as_it_was(writer, connection, table):
+    connection.execute(f"CREATE VIEW {table}_view AS TABLE {table}")
+    snapshot_id = connection.execute(
+        f'SELECT snapshot_id FROM db."{table[3:]}$snapshots"'
+    ).fetchone()[0]
+    for query, expected in [
+        (f"SELECT * FROM {table} WHERE id > 1", [2, 3]),
+        (f"SELECT id + 1 AS id FROM {table}_view", [3, 4]),
+        (f"SELECT 4 AS id WHERE 4 IN (TABLE {table})", [4]),
+        (f"SELECT * FROM {table} FOR VERSION AS OF {snapshot_id}", [1, 2, 3]),
+    ]:
+        writer.execute(f"BEGIN; CREATE OR REPLACE TABLE {table} AS {query}")
+        assert list_ids(writer, table) == expected
+        writer.execute("COMMIT")
+        assert list_ids(connection, table) == expected
+    with pytest.raises(errors.UndefinedTable):
+        writer.execute(f"BEGIN; DROP TABLE {table}; CREATE TABLE {table} AS TABLE {table}")
+
+
+def test_search_path_decides_each_name_once(connection, table):
+    name = table[3:]
+    connection.execute("CREATE SCHEMA IF NOT EXISTS staging; SET search_path = staging, db")
+    with pytest.raises(errors.ActiveSqlTransaction):
+        connection.execute(f"BEGIN; DROP TABLE {name}; CREATE TABLE {name} (id int)")
+    connection.execute(f"ROLLBACK; BEGIN; INSERT INTO {table} VALUES (4)")
+    connection.execute(f"INSERT INTO {name} VALUES (5); COMMIT")
+    connection.execute(f"BEGIN; CREATE TABLE {name} AS SELECT * FROM {name} WHERE id > 2")
+    connection.execute(f"INSERT INTO staging.{name} VALUES (6); COMMIT")
+    assert list_ids(connection, table) == [1, 2, 3, 4, 5]
+    assert list_ids(connection, f"staging.{name}") == [3, 4, 5, 6]
+
+
+@pytest.mark.parametrize(
+    ("staged", "concurrent", "expected"),
+    [
+        ("DROP TABLE {t}", SWAP, [7]),
+        ("DROP TABLE {t}; CREATE TABLE {t} AS SELECT 9 AS id", SWAP, [7]),
+        ("INSERT INTO {t} VALUES (9)", SWAP, [7]),
+        ("INSERT INTO {t} VALUES (9)", "CREATE OR REPLACE TABLE {t} AS SELECT 7 AS id, 8", [7]),
+        ("CREATE OR REPLACE TABLE {t} AS TABLE {t}", "INSERT INTO {t} VALUES (4)", [1, 2, 3, 4]),
+        ("DROP TABLE {t}", "INSERT INTO {t} VALUES (4)", [1, 2, 3, 4]),
+    ],
+)
+def test_commit_fails_if_the_table_has_changed(
+    writer, connection, table, staged, concurrent, expected
+):
+    writer.execute("BEGIN; " + staged.format(t=table))
+    connection.execute(concurrent.format(t=table, name=table[3:]))
+    with pytest.raises(errors.SerializationFailure):
+        writer.execute("COMMIT")
+    assert list_ids(writer, table) == expected
+
+
+def test_commit_keeps_a_table_that_was_created_meanwhile(writer, connection, table):
+    for index, (staged, sqlstate) in enumerate(
+        [
+            ("CREATE TABLE {t} (id int)", "42P07"),
+            ("CREATE OR REPLACE TABLE {t} (id int)", "40001"),
+            ("CREATE TABLE IF NOT EXISTS {t} (id int)", None),
+            ("CREATE TABLE IF NOT EXISTS {t} (id int); INSERT INTO {t} VALUES (9)", "40001"),
+        ]
+    ):
+        name = f"{table}_{index}"
+        writer.execute("BEGIN; " + staged.format(t=name))
+        connection.execute(f"CREATE TABLE {name} AS SELECT 7 AS id")
+        assert (find_sqlstate(writer, "COMMIT"), list_ids(writer, name)) == (sqlstate, [7])
+
+
+def test_concurrent_appends_both_commit(writer, connection, table):
+    writer.execute(f"BEGIN; INSERT INTO {table} VALUES (4); SET TRANSACTION READ ONLY")
+    connection.execute(f"INSERT INTO {table} VALUES (5)")
+    writer.execute("COMMIT")
+    assert list_ids(connection, table) == [1, 2, 3, 4, 5]
+
+
+def test_repeatable_read_does_not_replace_rows_that_it_cannot_see(writer, connection, table):
+    writer.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE {table}")
+    connection.execute(f"INSERT INTO {table} VALUES (4)")
+    with pytest.raises(errors.SerializationFailure):
+        writer.execute(f"CREATE OR REPLACE TABLE {table} AS TABLE {table}; COMMIT")
+    assert list_ids(connection, table) == [1, 2, 3, 4]
+
+
+def test_implicit_transaction_is_repeatable_and_sees_its_writes(writer, connection, table):
+    writer.execute("SET default_transaction_isolation = 'repeatable read'")
+    with writer.pipeline():
+        assert list_ids(writer, table) == [1, 2, 3]
+        connection.execute(f"INSERT INTO {table} VALUES (4)")
+        assert list_ids(writer, table) == [1, 2, 3]
+        writer.execute(f"INSERT INTO {table} VALUES (5)")
+        assert list_ids(writer, table) == [1, 2, 3, 4, 5]
+    writer.execute(f"BEGIN ISOLATION LEVEL READ COMMITTED; TABLE {table}")
+    connection.execute(f"INSERT INTO {table} VALUES (6)")
+    assert list_ids(writer, table) == [1, 2, 3, 4, 5, 6]
+
+
+def find_sqlstate(connection, sql):
+    try:
+        connection.execute(sql)
+    except psycopg.Error as error:
+        return error.sqlstate
+    return None
+
+
+INSERT = "INSERT INTO {t} VALUES (4)"
+READ_ONLY_SESSION = "SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY"
+MODE_SCRIPTS = [
+    ["BEGIN READ ONLY", INSERT, "ROLLBACK", INSERT],
+    ["START TRANSACTION READ ONLY", "DROP TABLE {t}"],
+    ["BEGIN", "SET TRANSACTION READ ONLY", "CREATE TABLE {t}_copy (id int)"],
+    ["BEGIN READ ONLY", "DELETE FROM {t}"],
+    ["BEGIN READ ONLY", "COMMIT AND CHAIN", INSERT],
+    ["BEGIN READ ONLY", "RESET ALL", INSERT],
+    ["BEGIN READ ONLY", "BEGIN", INSERT],
+    ["BEGIN READ ONLY", "SET TRANSACTION READ WRITE", INSERT],
+    ["BEGIN READ ONLY", "SELECT 1", "SET TRANSACTION READ WRITE"],
+    ["BEGIN READ ONLY", "SELECT set_config('transaction_read_only', 'off', true)"],
+    ["BEGIN", "SAVEPOINT a", "SET TRANSACTION READ ONLY", INSERT, "ROLLBACK TO a", INSERT],
+    ["BEGIN", "SET transaction_read_only = on", "COMMIT", INSERT],
+    ["BEGIN", "SELECT set_config('transaction_read_only', 'on', false)", "COMMIT", INSERT],
+    ["BEGIN", READ_ONLY_SESSION, INSERT, "COMMIT", INSERT],
+    ["BEGIN", "SELECT 1", "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"],
+    ["BEGIN", "SELECT 1", "SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE"],
+    [READ_ONLY_SESSION, "TRUNCATE {t}", "UPDATE {t} SET id = 0", "BEGIN READ WRITE", INSERT],
+    [READ_ONLY_SESSION, "BEGIN", "SET default_transaction_read_only = off", INSERT],
+    ["SET TRANSACTION READ ONLY; " + INSERT, INSERT],
+    [
+        *["CREATE TEMP TABLE kept (id int)", READ_ONLY_SESSION, "INSERT INTO kept VALUES (1)"],
+        *["INSERT INTO kept TABLE {t}", "ANALYZE kept", "TRUNCATE kept", "DROP TABLE kept"],
+        *["CREATE TEMP TABLE other (id int)", "CREATE TEMP VIEW other AS SELECT 1"],
+        *["ALTER TABLE kept RENAME TO other", "CREATE INDEX ON kept (id)", "DISCARD TEMP"],
+    ],
+]
+
+
+def test_modes_match_postgres(cluster, table):
+    def run_script(connection, script, name):
+        with connection:
+            sqlstates = [find_sqlstate(connection, sql.format(t=name)) for sql in script]
+            connection.execute("COMMIT")
+            return sqlstates, list_ids(connection, name)
+
+    reference = f"transacted_{table[3:]}"
+    with run_postgres() as dsn, psycopg.connect(dsn, autocommit=True) as postgres:
+        postgres.execute(f"CREATE TABLE {reference} (id int)")
+        postgres.execute(f"INSERT INTO {reference} VALUES (1), (2), (3)")
+        for index, script in enumerate(MODE_SCRIPTS):
+            expected = run_script(psycopg.connect(dsn, autocommit=True), script, reference)
+            assert run_script(cluster.connect(index % 2), script, table) == expected, script
+
+
+def test_read_only_setting_refuses_writes_in_every_protocol(cluster, connection, table):
+    node, sql = cluster.nodes[1], f"DELETE FROM {table}"
+    setting = {"default_transaction_read_only": "on"}
+    reply = call_api(node, "/v1/queries", sql=sql, settings=setting)
+    assert reply.json()["error"]["code"] == "25006"
+    with pytest.raises(trino.exceptions.TrinoUserError, match="READ_ONLY_VIOLATION"):
+        fetch_trino_rows(connect_trino(node, session_properties=setting), sql)
+    options = {"adbc.flight.sql.rpc.call_header.shoal-set-default_transaction_read_only": "on"}
+    with (
+        flight.connect(f"grpc://{node['flight']}", options, autocommit=True) as client,
+        client.cursor() as cursor,
+    ):
+        for statement in [sql, "CREATE TEMP TABLE t (id int)"]:
+            with pytest.raises(flight.Error, match="read-only transaction"):
+                cursor.execute(statement)
+    connection.execute("BEGIN READ ONLY")
+    with (
+        pytest.raises(errors.ReadOnlySqlTransaction),
+        connection.cursor().copy(f"COPY {table} FROM STDIN") as copy,
+    ):
+        copy.write_row([4])
+    connection.execute("ROLLBACK")
+    assert list_ids(connection, table) == [1, 2, 3]
+
+
+def test_trino_transaction_refuses_writes(cluster, connection, table):
+    client = connect_trino(cluster.nodes[0], isolation_level=IsolationLevel.READ_COMMITTED)
+    for sql in [
+        f"DELETE FROM {table}",
+        f"DROP TABLE {table}",
+        f"EXECUTE IMMEDIATE 'INSERT INTO {table} VALUES ?' USING 4",
+    ]:
+        assert fetch_trino_rows(client, f"SELECT count(*) FROM {table}") == [[3]]
+        with pytest.raises(trino.exceptions.TrinoUserError, match="AUTOCOMMIT_WRITE_CONFLICT"):
+            fetch_trino_rows(client, sql)
+        client.rollback()
+
+    def post_statement(sql, transaction_id="NONE", **headers):
+        url = f"http://{cluster.nodes[0]['http']}/v1/statement"
+        headers |= {"X-Trino-User": "analyst", "X-Trino-Transaction-Id": transaction_id}
+        return requests.post(url, data=sql, headers=headers)
+
+    started = post_statement("START TRANSACTION READ ONLY").headers
+    reply = post_statement(f"DELETE FROM {table}", started["X-Trino-Started-Transaction-Id"])
+    assert reply.json()["error"]["errorName"] == "READ_ONLY_VIOLATION"
+    default = {"X-Trino-Session": "default_transaction_isolation=repeatable+read"}
+    reply = post_statement("START TRANSACTION", **default)
+    assert reply.json()["error"]["errorName"] == "NOT_SUPPORTED"
+    assert list_ids(connection, table) == [1, 2, 3]
