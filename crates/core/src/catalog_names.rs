@@ -7,6 +7,8 @@
 use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
 use crate::{Error, ErrorKind, Result};
 
 /// Names a default catalog that has no name, whatever the session's database.
@@ -38,12 +40,28 @@ pub fn format_table_name(qualified_namespace: &str, name: &str) -> String {
 }
 
 /// The catalogs of a node. The default value is one catalog without a name.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct CatalogNames {
     default_name: Option<String>,
     other_names: Vec<String>,
     /// See [`Self::set_default_namespaces`].
+    #[serde(serialize_with = "serialize_cell", deserialize_with = "deserialize_cell")]
     shadowing_namespaces: OnceLock<BTreeSet<String>>,
+}
+
+fn serialize_cell<S: Serializer>(
+    cell: &OnceLock<BTreeSet<String>>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    cell.get().serialize(serializer)
+}
+
+fn deserialize_cell<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<OnceLock<BTreeSet<String>>, D::Error> {
+    Ok(Option::<BTreeSet<String>>::deserialize(deserializer)?
+        .map(OnceLock::from)
+        .unwrap_or_default())
 }
 
 impl CatalogNames {

@@ -15,10 +15,10 @@ const WILDCARD: &str = "*";
 
 /// The rights of one user. Cheap to clone. The default allows everything, which suits an
 /// administrator and any client of a node without users. Namespaces are qualified: see [`qualify_namespace`].
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Grants(Option<Arc<Restrictions>>, Arc<CatalogNames>);
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Restrictions {
     /// `None` for an administrator.
     user: Option<String>,

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hash;
 
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::{format_table_name, split_namespace};
@@ -11,7 +12,7 @@ use crate::{format_table_name, split_namespace};
 const NULL_MASK: &str = "NULL";
 
 /// What one user sees of one table. The strings are SQL expressions.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TablePolicy {
     /// A row is visible if all are true.
     pub row_filters: BTreeSet<String>,
@@ -28,7 +29,7 @@ impl TablePolicy {
 }
 
 /// The policies of one user or group.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Policies {
     /// By `[<catalog>.]<namespace>.<table>` in lower case, since some catalogs ignore the case of a name.
     tables: BTreeMap<String, TablePolicy>,

@@ -102,7 +102,7 @@ impl UserKey {
 }
 
 /// The most unfinished queries, at all nodes together.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueryCountLimit {
     /// The group whose members' queries count, or `None` if only the user's do.
     pub group: Option<String>,

@@ -23,6 +23,8 @@ struct TraceState {
     is_counted: AtomicBool,
     abandoned_after_micros: OnceLock<u64>,
     recipient: Mutex<Option<Recipient>>,
+    /// The submissions to a scheduler or a peer that were not refused.
+    accept_attempt_count: AtomicU64,
     evaluation_micros: AtomicU64,
     unpruned_scan: OnceLock<Arc<UnprunedScan>>,
 }
@@ -48,6 +50,7 @@ impl StatementTrace {
             is_counted: AtomicBool::new(false),
             abandoned_after_micros: OnceLock::new(),
             recipient: Mutex::new(None),
+            accept_attempt_count: AtomicU64::new(0),
             evaluation_micros: AtomicU64::new(0),
             unpruned_scan: OnceLock::new(),
         }))
@@ -61,6 +64,21 @@ impl StatementTrace {
     /// Notes that `peer` was asked to run the statement as `query_id`.
     pub fn record_forwarding(&self, peer: NodeId, query_id: QueryId) {
         self.set_recipient(Recipient::Peer(peer, query_id));
+    }
+
+    /// Notes that this node or a peer is about to write the statement's accept record.
+    pub fn begin_accept_attempt(&self) {
+        self.0.accept_attempt_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Notes that one such attempt was refused, and so can have no effect.
+    pub fn record_refused_attempt(&self) {
+        self.0.accept_attempt_count.fetch_sub(1, Ordering::Relaxed);
+    }
+
+    /// Returns whether the statement may have an accept record, now or later.
+    pub fn may_be_accepted(&self) -> bool {
+        self.0.accept_attempt_count.load(Ordering::Relaxed) > 0
     }
 
     /// Keeps the first `scan` that it is given.

@@ -232,12 +232,8 @@ impl Node {
             service: weak_service.clone(),
         };
         let backends = Arc::new(Backends::with_peers(peers));
-        let forwarder = Arc::new(Forwarder::new(
-            cluster.clone(),
-            control.clone(),
-            Arc::clone(&ledger),
-            options.server.users.clone(),
-        ));
+        let forwarder =
+            Arc::new(Forwarder::new(cluster.clone(), control.clone(), Arc::clone(&ledger)));
         let store_access = Arc::new(StoreAccessChecker::new(
             storage.clone(),
             ledger.clone(),
@@ -284,6 +280,7 @@ impl Node {
             query_counter: QueryCounter::new(cluster.clone(), control.clone()),
             owners,
             temporary_limit_bytes: options.temporary_limit_bytes,
+            pending_writes: Default::default(),
             token_key: TokenKey::new(options.peer_secret.clone()),
             control: control.clone(),
             drain_expiry: options.server.drain.expiry.clone(),

@@ -23,6 +23,15 @@ pub enum PageOutcome {
     },
 }
 
+/// The keys that seal a `nextUri`. No client has them.
+#[derive(Clone, Copy)]
+pub struct TokenKeys {
+    /// Derives from the ledger and the peer secret, so that neither alone lets anyone start a statement.
+    pub statement_key: [u8; 32],
+    /// Derives from the ledger alone, which also has the outcomes that it gives access to.
+    pub recovery_key: [u8; 32],
+}
+
 /// The state that all nodes share for Trino's protocol.
 #[async_trait]
 pub trait PollingService: Send + Sync {
@@ -33,8 +42,8 @@ pub trait PollingService: Send + Sync {
     /// Returns the Unix time by the clock that all nodes follow.
     fn get_cluster_time(&self) -> Duration;
 
-    /// Returns a key that all nodes have, and no client.
-    async fn get_token_key(&self) -> Result<[u8; 32]>;
+    /// Returns the same keys at all nodes with one ledger and one peer secret.
+    async fn get_token_keys(&self) -> Result<TokenKeys>;
 
     /// Stores a statement that has not been submitted yet. It expires with `id`.
     async fn save_statement(&self, id: QueryId, statement: Bytes) -> Result<()>;
@@ -42,8 +51,8 @@ pub trait PollingService: Send + Sync {
     /// Returns what [`Self::save_statement`] stored.
     async fn load_statement(&self, id: QueryId) -> Result<Bytes>;
 
-    /// Keeps a write that is submitted under `id` from committing, unless it has begun to.
-    async fn abort_write(&self, id: QueryId) -> Result<()>;
+    /// Returns whether a write has been accepted under `id`. If not, none can commit under it any more.
+    async fn find_or_abort_write(&self, id: QueryId) -> Result<bool>;
 
     /// Waits at most `max_wait` for the outcome. The first page has the `part_index` 0.
     async fn wait_for_page(

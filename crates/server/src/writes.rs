@@ -5,7 +5,7 @@ use arrow::record_batch::RecordBatch;
 use async_trait::async_trait;
 use datafusion::sql::sqlparser::ast::SetExpr;
 use futures::stream::BoxStream;
-use shoal_core::{QueryId, Result};
+use shoal_core::{Error, ErrorKind, QueryId, Result};
 use shoal_sql::{
     Session, TemporaryObject, TemporaryObjects, UPLOAD_TABLE, WriteAction, WriteEffect,
 };
@@ -66,7 +66,20 @@ pub trait WriteService: Send + Sync {
     async fn load_session(&self, user: &str, token: &str) -> Result<(String, TemporaryObjects)>;
 }
 
+/// Returns the error for a write that may commit, although `cause` keeps its client from the outcome.
+pub fn report_unknown_outcome(query_id: QueryId, cause: &Error) -> Error {
+    let message = format!(
+        "it is unknown whether the write has committed, so check with SELECT * FROM query_result('{query_id}') before you repeat it. The last error was: {cause}"
+    );
+    Error::new(ErrorKind::UnknownOutcome, message)
+}
+
 impl QueryRequest {
+    /// Returns whether the statement changes a catalog, and not only its session.
+    pub fn is_catalog_write(&self) -> bool {
+        self.query.get_write().is_some_and(|it| self.session.find_temporary_target(it).is_none())
+    }
+
     /// Returns `None` unless the statement writes a temporary object.
     pub(crate) fn check_temporary_write(&self) -> Result<Option<WriteEffect>> {
         let Some(write) = self.query.get_write() else { return Ok(None) };
@@ -94,11 +107,11 @@ impl QueryRequest {
 pub(crate) async fn release_upload(
     service: &dyn QueryService,
     upload: &TemporaryObject,
-    error: Option<&shoal_core::Error>,
+    error: Option<&Error>,
 ) {
-    if let (Ok(writes), false) =
-        (service.get_write_service(), error.is_some_and(|it| it.kind.is_transient()))
-    {
+    let may_run =
+        error.is_some_and(|it| it.kind.is_transient() || it.kind == ErrorKind::UnknownOutcome);
+    if let (Ok(writes), false) = (service.get_write_service(), may_run) {
         writes.delete_upload(upload).await;
     }
 }

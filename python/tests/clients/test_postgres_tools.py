@@ -106,6 +106,13 @@ def test_client_min_messages_suppresses_the_query_id(connection):
     assert len(notices) == 1
 
 
+def test_cached_statement_follows_the_dialect(connection):
+    sql = "SELECT x FROM (VALUES (1), (NULL), (3)) AS t(x) ORDER BY x DESC LIMIT 1"
+    for dialect, expected in [("postgresql", None), ("trino", 3), ("postgresql", None)]:
+        connection.execute(f"SET shoal.dialect = '{dialect}'")
+        assert connection.execute(sql, prepare=True).fetchall() == [(expected,)]
+
+
 def test_execute_in_the_extended_protocol_and_in_the_dialect_of_trino(connection):
     connection.execute("PREPARE next (int) AS SELECT $1 + 1")
     assert connection.execute("EXECUTE next (1)", prepare=True, binary=True).fetchall() == [(2,)]

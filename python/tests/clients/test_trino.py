@@ -104,6 +104,15 @@ def test_metadata_tables_of_jdbc(client):
     assert fetch_rows(client, "SELECT count(*) FROM system.jdbc.procedures") == [[0]]
 
 
+@pytest.mark.parametrize("limits", [("0.5s", "1h"), ("1h", "0.5s")])
+def test_shorter_time_limit_applies(client, limits):
+    for name, limit in zip(["run", "execution"], limits, strict=True):
+        fetch_rows(client, f"SET SESSION query_max_{name}_time = '{limit}'")
+    assert ["statement_timeout", "500ms"] in [it[:2] for it in fetch_rows(client, "SHOW SESSION")]
+    with pytest.raises(TrinoQueryError, match="EXCEEDED_TIME_LIMIT"):
+        fetch_rows(client, ENDLESS_QUERY)
+
+
 def test_session_properties(client):
     fetch_rows(client, "SET SESSION join_distribution_type = 'BROADCAST'")
     fetch_rows(client, "SET SESSION shoal.workload_class = 'dashboard'")

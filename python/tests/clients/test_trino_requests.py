@@ -147,6 +147,15 @@ def test_token_is_the_only_credential_and_follows_its_user(nodes):
     assert send_next(second_node, first).status_code == 401
 
 
+def test_page_that_was_read_ahead_needs_the_grant(nodes):
+    nodes.write_users(maria='tables = ["hr.*"]')
+    node = nodes.start_node()
+    sql = f"SELECT a * 100 + b + id FROM hr.staff, {NUMBERS} x(a), UNNEST(sequence(1, 50)) y(b)"
+    page = wait_for_page(node, post_statement(node, sql, "maria").json())
+    nodes.write_users(maria="tables = []")
+    assert wait_for_page(node, page).get("error", {}).get("errorName") == "PERMISSION_DENIED"
+
+
 def test_busy_cluster_reports_a_full_queue(nodes):
     nodes.write_users(maria='tables = [], workload_class = "dashboard", max_queries = 1')
     node = nodes.start_node()

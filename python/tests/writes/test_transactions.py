@@ -16,7 +16,9 @@ from support.trino_client import connect_trino
 from support.trino_client import fetch_rows as fetch_trino_rows
 
 TABLE_NUMBERS = itertools.count()
-SWAP = "CREATE TABLE {t}_next AS SELECT 7 AS id; DROP TABLE {t}; ALTER TABLE {t}_next RENAME TO {name}"
+SWAP = (
+    "CREATE TABLE {t}_next AS SELECT 7 AS id; DROP TABLE {t}; ALTER TABLE {t}_next RENAME TO {name}"
+)
 
 
 @pytest.fixture
@@ -236,3 +238,13 @@ def test_trino_transaction_refuses_writes(cluster, connection, table):
     reply = post_statement("START TRANSACTION", **default)
     assert reply.json()["error"]["errorName"] == "NOT_SUPPORTED"
     assert list_ids(connection, table) == [1, 2, 3]
+
+
+@pytest.mark.xfail(strict=True, reason="REPEATABLE READ pins each table at its first read")
+def test_repeatable_read_sees_all_tables_at_one_moment(cluster, connection, table):
+    connection.execute(f"CREATE TABLE {table}_copy AS TABLE {table}")
+    with cluster.connect() as reader:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        ids = list_ids(reader, table)
+        connection.execute(f"INSERT INTO {table} VALUES (4); INSERT INTO {table}_copy VALUES (4)")
+        assert list_ids(reader, f"{table}_copy") == ids

@@ -15,7 +15,7 @@ use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shoal_core::{Error, NodeId, Result};
+use shoal_core::{Error, ErrorKind, NodeId, Result};
 use shoal_pgcatalog::TableEntry;
 use shoal_server::QueryRequest;
 use shoal_sql::Description;
@@ -97,7 +97,9 @@ impl CatalogRouter {
                 FuturesUnordered::from_iter(peers.into_iter().enumerate().map(ask_peer));
             loop {
                 match answers.next().await? {
-                    Err(error) if error.kind.is_transient() => {}
+                    // This node allows the statement's write, so only that peer is read-only.
+                    Err(error)
+                        if error.kind.is_transient() || error.kind == ErrorKind::ReadOnly => {}
                     answer => return Some(answer),
                 }
             }
@@ -131,7 +133,7 @@ impl NodeService {
         declared_types: &[Option<DataType>],
     ) -> Result<Description> {
         let local_read = self.describe_locally(request.clone(), declared_types.to_vec());
-        if !is_forwardable(&request) {
+        if !self.is_forwardable(&request) {
             return local_read.await;
         }
         let create_request = || {
@@ -152,7 +154,7 @@ impl NodeService {
 
     pub(crate) async fn explain_or_forward(&self, request: QueryRequest) -> Result<String> {
         let local_read = self.explain_locally(request.clone());
-        if !is_forwardable(&request) {
+        if !self.is_forwardable(&request) {
             return local_read.await;
         }
         let create_request = || Ok(CatalogRequest::Explain(EncodedRequest::new(&request)?));
@@ -166,7 +168,7 @@ impl NodeService {
             CatalogRequest::Describe(request, types) => {
                 let types = types.into_iter().map(|it| it.map(EncodedSchema::decode_type));
                 let types = types.map(Option::transpose).collect::<Result<_>>()?;
-                let request = self.forwarder.decode_request(request)?;
+                let request = request.decode()?;
                 let Description { parameter_types, schema, ambiguity_error } =
                     self.describe_locally(request, types).await?;
                 let types = parameter_types.iter().map(EncodedSchema::from_type);
@@ -174,7 +176,7 @@ impl NodeService {
                 encode_value(&(types, EncodedSchema::new(&schema)?, ambiguity_error))
             }
             CatalogRequest::Explain(request) => {
-                encode_value(&self.explain_locally(self.forwarder.decode_request(request)?).await?)
+                encode_value(&self.explain_locally(request.decode()?).await?)
             }
             CatalogRequest::ListNamespaces(catalog) => {
                 encode_value(&tables.list_local_namespaces(catalog.as_deref()).await?)
@@ -194,11 +196,11 @@ impl NodeService {
             }
         })
     }
-}
 
-/// A catalog query runs at the client's node, which forwards its reads of the catalog one by one.
-fn is_forwardable(request: &QueryRequest) -> bool {
-    request.query.has_tables() && !request.query.is_catalog_query()
+    /// A catalog query runs at the client's node, which forwards its reads of the catalog one by one.
+    fn is_forwardable(&self, request: &QueryRequest) -> bool {
+        request.query.has_tables() && !request.query.is_catalog_query() && self.may_forward(request)
+    }
 }
 
 fn report_ipc_error(error: ArrowError) -> Error {

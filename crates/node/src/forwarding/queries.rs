@@ -11,7 +11,6 @@ use std::io::Cursor;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use arc_swap::ArcSwap;
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{Field, Schema};
 use arrow::ipc::reader::StreamReader;
@@ -26,11 +25,11 @@ use rand::seq::IteratorRandom;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_cluster::Cluster;
-use shoal_core::{Error, ErrorKind, NodeId, QueryGraph, QueryId, Result, WorkloadClass};
+use shoal_core::{Error, ErrorKind, Grants, NodeId, QueryGraph, QueryId, Result, WorkloadClass};
 use shoal_ledger::{Ledger, Manifest, QueryHeader, ResultFile, report_unknown_query};
 use shoal_monitor::StatementTrace;
 use shoal_scheduler::{Event, Progress, Submission};
-use shoal_server::{QueryRequest, Users};
+use shoal_server::QueryRequest;
 use shoal_sql::{
     Session, StartTimes, Statement, TemporaryObjects, convert_error, parse_in_dialect,
 };
@@ -68,6 +67,7 @@ enum Request {
     ConfirmAccept { header: Bytes, graph: Arc<QueryGraph> },
     CommitShared(Vec<Bytes>),
     FindQuery(QueryId),
+    FindOrAbortWrite(QueryId),
     WaitForOutcome(QueryId),
     Cancel(QueryId),
     CancelPlanning(QueryId),
@@ -77,10 +77,12 @@ enum Request {
     ProbeLedger,
 }
 
-/// A [`QueryRequest`] without the user's grants, which the receiver looks up for itself.
+/// A [`QueryRequest`] with the grants and policies that the client's node gave it. The receiver's own
+/// users may differ, and play no part.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct EncodedRequest {
     user: String,
+    grants: Grants,
     database: String,
     settings: Vec<(String, String)>,
     transaction_start: SystemTime,
@@ -105,7 +107,6 @@ pub(crate) struct Forwarder {
     cluster: Cluster,
     control: ControlHandle,
     ledger: Arc<Ledger>,
-    users: Arc<ArcSwap<Users>>,
     /// The peer that received each forwarded query.
     substitutes: Cache<QueryId, NodeId>,
     /// Of the queries that peers have forwarded.
@@ -113,17 +114,11 @@ pub(crate) struct Forwarder {
 }
 
 impl Forwarder {
-    pub(crate) fn new(
-        cluster: Cluster,
-        control: ControlHandle,
-        ledger: Arc<Ledger>,
-        users: Arc<ArcSwap<Users>>,
-    ) -> Self {
+    pub(crate) fn new(cluster: Cluster, control: ControlHandle, ledger: Arc<Ledger>) -> Self {
         Self {
             cluster,
             control,
             ledger,
-            users,
             substitutes: Cache::new(REMEMBERED_QUERY_COUNT),
             cancellations: Cache::new(REMEMBERED_QUERY_COUNT),
         }
@@ -144,10 +139,6 @@ impl Forwarder {
     /// Returns the answer of `peer` to an encoded `CatalogRequest`.
     pub(crate) async fn send_catalog_request(&self, peer: NodeId, request: Bytes) -> Result<Bytes> {
         send_request(&self.cluster, peer, RequestKind::Catalog, &request).await
-    }
-
-    pub(crate) fn decode_request(&self, request: EncodedRequest) -> Result<QueryRequest> {
-        request.decode(&self.users.load_full())
     }
 
     /// Returns the peer that should run a new query, or `None` if this node must.
@@ -260,6 +251,13 @@ impl Forwarder {
         self.read_ledger(local_read, &Request::FindQuery(query_id), EncodedProgress::decode).await
     }
 
+    /// Returns the write of `query_id`, or `None` once no write can commit under that ID.
+    pub(crate) async fn find_or_abort_write(&self, query_id: QueryId) -> Result<Option<Progress>> {
+        let local_read = find_or_abort_write(&self.ledger, query_id);
+        let decode = |it: Option<EncodedProgress>| it.map(EncodedProgress::decode).transpose();
+        self.read_ledger(local_read, &Request::FindOrAbortWrite(query_id), decode).await
+    }
+
     /// Returns the outcomes of some peers' repetitions of `read`.
     pub(crate) async fn probe_at_peers(&self, read: &FailedRead) -> Vec<Result<()>> {
         let table_name = read.table_name.as_deref().map(String::from);
@@ -352,14 +350,18 @@ impl Forwarder {
 
 impl NodeService {
     /// Submits a query at a peer if this node is unavailable, and here if that peer fails or is late.
-    pub(crate) async fn submit_or_forward(&self, request: QueryRequest) -> Result<Progress> {
+    ///
+    /// After an error, [`StatementTrace::may_be_accepted`] tells whether the query may run nevertheless.
+    pub(crate) async fn submit_or_forward(
+        &self,
+        request: QueryRequest,
+        query_id: QueryId,
+    ) -> Result<Progress> {
         // Other nodes may submit an ID that the client knows, as they may a forwarded one.
         let is_id_known = request.query_id.is_some();
-        let query_id = request.query_id.unwrap_or_else(|| self.create_query_id());
-        if request.session.get_pinned_objects().is_some() {
-            // Only this node has the transaction's snapshots.
+        if !self.may_forward(&request) {
             return self
-                .submit_prepared(self.prepare_submission(request, query_id, false).await?)
+                .submit_prepared(self.prepare_submission(request, query_id, is_id_known).await?)
                 .await;
         }
         let substitute = match self
@@ -390,9 +392,14 @@ impl NodeService {
             },
         };
         let submission = Request::Submit { query_id, request: EncodedRequest::new(&request)? };
-        let cancellation = request.cancellation.clone();
-        request.trace.record_forwarding(substitute, query_id);
-        let answer = self.forwarder.forward_query(substitute, submission);
+        let (cancellation, trace) = (request.cancellation.clone(), request.trace.clone());
+        trace.record_forwarding(substitute, query_id);
+        trace.begin_accept_attempt();
+        let answer = self.forwarder.forward_query(substitute, submission).inspect(|outcome| {
+            if outcome.is_err() && is_definite(outcome) {
+                trace.record_refused_attempt();
+            }
+        });
         let answer = async {
             let relay = self.forwarder.relay_cancellation(substitute, query_id, cancellation);
             tokio::select! {
@@ -401,10 +408,13 @@ impl NodeService {
             }
         };
         let answer = answer.shared();
-        if let Ok(outcome) = timeout(SUBMIT_TIMEOUT, answer.clone()).await
-            && is_definite(&outcome)
-        {
-            return outcome;
+        match timeout(SUBMIT_TIMEOUT, answer.clone()).await {
+            // This node allows the write, but the peer does not.
+            Ok(Err(error)) if error.kind == ErrorKind::ReadOnly => {
+                return self.submit_forwarded(request, query_id).await;
+            }
+            Ok(outcome) if is_definite(&outcome) => return outcome,
+            _ => {}
         }
         let local_error = tokio::select! {
             outcome = self.submit_forwarded(request, query_id) => match outcome {
@@ -436,6 +446,13 @@ impl NodeService {
              did not confirm that, and this node could not run it: {local_error}"
         );
         Err(Error::new(ErrorKind::Unavailable, message))
+    }
+
+    /// Only this node has a transaction's snapshots, and no peer may run a write that this node refuses.
+    pub(crate) fn may_forward(&self, request: &QueryRequest) -> bool {
+        let QueryRequest { session, query, .. } = request;
+        session.get_pinned_objects().is_none()
+            && query.get_write().is_none_or(|it| self.planner.check_write(session, it).is_ok())
     }
 
     /// A failed write may have been applied, and its query has begun to run. So a peer repeats the
@@ -487,9 +504,17 @@ impl NodeService {
     pub(crate) async fn serve_forwarded(&self, request: &[u8]) -> Result<Bytes> {
         Ok(match decode_value(request)? {
             Request::Submit { query_id, request } => {
-                let mut request = self.forwarder.decode_request(request)?;
+                let mut request = request.decode()?;
                 request.cancellation = self.forwarder.get_cancellation(query_id);
-                encode_value(&EncodedProgress::new(self.submit_forwarded(request, query_id).await?))
+                let (is_write, trace) = (request.is_catalog_write(), request.trace.clone());
+                let progress = match self.submit_forwarded(request, query_id).await {
+                    // The client's node takes any other kind for a refusal.
+                    Err(error) if is_write && trace.may_be_accepted() => {
+                        return Err(Error { kind: ErrorKind::Unavailable, ..error });
+                    }
+                    outcome => outcome?,
+                };
+                encode_value(&EncodedProgress::new(progress))
             }
             Request::ConfirmAccept { header, graph } => {
                 let header = QueryHeader::decode(&header)?;
@@ -508,6 +533,9 @@ impl NodeService {
             Request::FindQuery(query_id) => {
                 encode_value(&EncodedProgress::new(read_progress(&self.ledger, query_id).await?))
             }
+            Request::FindOrAbortWrite(query_id) => encode_value(
+                &find_or_abort_write(&self.ledger, query_id).await?.map(EncodedProgress::new),
+            ),
             Request::WaitForOutcome(query_id) => {
                 encode_value(&self.control.wait_for_outcome(query_id).await?.encode())
             }
@@ -540,6 +568,15 @@ async fn read_progress(ledger: &Ledger, query_id: QueryId) -> Result<Progress> {
     convert_lookup(ledger.look_up(query_id).await?).ok_or_else(|| report_unknown_query(query_id))
 }
 
+/// A write begins to commit only after its accept, so the second lookup finds one that the abort has missed.
+async fn find_or_abort_write(ledger: &Ledger, query_id: QueryId) -> Result<Option<Progress>> {
+    if let Some(progress) = convert_lookup(ledger.look_up(query_id).await?) {
+        return Ok(Some(progress));
+    }
+    shoal_commit::abort_write(ledger, query_id).await?;
+    Ok(convert_lookup(ledger.look_up(query_id).await?))
+}
+
 impl EncodedProgress {
     fn new(progress: Progress) -> Self {
         match progress {
@@ -570,6 +607,7 @@ impl EncodedRequest {
             statement_start: start_times.statement,
             elapsed: trace.get_arrival_time().elapsed(),
             user: session.get_user().to_owned(),
+            grants: session.get_grants().clone(),
             database: session.get_requested_database().to_owned(),
             settings: session.get_settings_for(query).into_iter().collect(),
             sql: query.get_text().to_owned(),
@@ -579,9 +617,8 @@ impl EncodedRequest {
         })
     }
 
-    fn decode(self, users: &Users) -> Result<QueryRequest> {
-        let grants = users.get_grants(&self.user);
-        let mut session = Session::new(self.user, self.database).with_grants(grants);
+    pub(crate) fn decode(self) -> Result<QueryRequest> {
+        let mut session = Session::new(self.user, self.database).with_grants(self.grants);
         let (transaction, statement) = (self.transaction_start, self.statement_start);
         session.set_start_times(Some(StartTimes { transaction, statement }));
         if let Some(objects) = self.temporary_objects {

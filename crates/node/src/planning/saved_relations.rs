@@ -76,9 +76,9 @@ impl SavedRelations {
         session: &Session,
         query_id: shoal_core::QueryId,
     ) -> Result<SavedRows> {
-        self.owners.check_owner(&self.forwarder, session.get_user(), query_id).await?;
+        self.owners.check_access(&self.forwarder, session.get_grants(), query_id).await?;
         let manifest = self.forwarder.wait_for_outcome(query_id).await?;
-        self.owners.check_grants(session.get_user(), &manifest.header)?;
+        session.get_grants().check_required(&manifest.header.get_required_grants())?;
         let mut rows = match &manifest.outcome {
             Outcome::Succeeded(result) => SavedRows::from_result(&manifest.header, result),
             Outcome::Failed(error) | Outcome::Cancelled(error) => return Err(error.clone()),

@@ -146,6 +146,14 @@ impl QueryPlanner {
         outcomes.into_iter().collect()
     }
 
+    /// Fails unless the transaction of `session` and this node's `--allow-writes` permit `write`.
+    pub(crate) fn check_write(&self, session: &Session, write: &Write) -> Result<()> {
+        match session.find_temporary_target(write) {
+            Some(_) => session.check_write_access(write),
+            None => self.get_writer(session, write).map(drop),
+        }
+    }
+
     pub(super) fn get_writer(&self, session: &Session, write: &Write) -> Result<&Writer> {
         session.check_write_access(write)?;
         self.writer.as_deref().ok_or_else(|| {

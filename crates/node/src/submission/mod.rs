@@ -9,3 +9,4 @@ pub(crate) mod rejections;
 pub(crate) mod results;
 pub(crate) mod service;
 mod temporary_objects;
+pub(crate) mod write_outcomes;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use quick_cache::sync::Cache;
 use shoal_core::{Grants, QueryId, Result};
-use shoal_ledger::{QueryHeader, report_unknown_query};
+use shoal_ledger::{Manifest, Outcome, QueryHeader, SavedResult, report_unknown_query};
 use shoal_server::Users;
 
 use crate::forwarding::queries::Forwarder;
@@ -43,20 +43,44 @@ impl QueryOwners {
         user: &str,
         query_id: QueryId,
     ) -> Result<()> {
+        self.check_access(forwarder, &self.get_grants(user), query_id).await
+    }
+
+    /// Like [`Self::check_owner`], for a statement that has its own `grants`.
+    pub(crate) async fn check_access(
+        &self,
+        forwarder: &Forwarder,
+        grants: &Grants,
+        query_id: QueryId,
+    ) -> Result<()> {
         // Without authentication, a user's name proves nothing.
-        if self.users.load().is_empty() {
+        if self.users.load().is_empty() && grants.get_visible_owner().is_none() {
             return Ok(());
         }
         let read_owner = async {
             forwarder.find_query(query_id).await.map(|it| it.get_header().user.as_str().into())
         };
         let owner = self.owners.get_or_insert_async(&query_id, read_owner).await?;
-        let is_allowed = self.get_grants(user).can_manage_query(&owner);
+        let is_allowed = grants.can_manage_query(&owner);
         if is_allowed { Ok(()) } else { Err(report_unknown_query(query_id)) }
     }
 
-    /// Keeps a saved outcome from `user` once a right that its query used is withdrawn.
-    pub(crate) fn check_grants(&self, user: &str, header: &QueryHeader) -> Result<()> {
-        self.get_grants(user).check_required(&header.get_required_grants())
+    /// Returns the saved result or error of `manifest`. The outer error keeps it from `user` once a right
+    /// that its query used is withdrawn. That would misreport a write, which loses only its error's message.
+    pub(crate) fn check_outcome<'a>(
+        &self,
+        user: &str,
+        Manifest { header, outcome, .. }: &'a Manifest,
+    ) -> Result<Result<&'a SavedResult>> {
+        let (grants, required) = (self.get_grants(user), header.get_required_grants());
+        if header.write.is_none() || header.user != user {
+            grants.check_required(&required)?;
+        }
+        Ok(match outcome {
+            Outcome::Succeeded(result) => Ok(result),
+            Outcome::Failed(error) | Outcome::Cancelled(error) => {
+                Err(grants.redact_error(error, &required))
+            }
+        })
     }
 }

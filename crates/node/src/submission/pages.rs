@@ -7,8 +7,8 @@ use bytes::Bytes;
 use sha2::{Digest, Sha256};
 use shoal_cluster::PeerSecret;
 use shoal_core::{Error, ErrorKind, QueryId, Result};
-use shoal_ledger::{Outcome, SavedResult};
-use shoal_server::{PageOutcome, PollingService};
+use shoal_ledger::SavedResult;
+use shoal_server::{PageOutcome, PollingService, TokenKeys};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
@@ -18,10 +18,10 @@ use crate::submission::service::NodeService;
 /// A page has whole files, up to this size of their Arrow streams. It has at least one.
 const MAX_PAGE_BYTES: u64 = 5 << 20;
 
-/// Derives from the ledger and the peer secret, so that neither alone gives it away.
+/// Derives the [`TokenKeys`] once.
 pub(crate) struct TokenKey {
     peer_secret: Option<PeerSecret>,
-    key: OnceCell<[u8; 32]>,
+    key: OnceCell<TokenKeys>,
 }
 
 impl TokenKey {
@@ -40,16 +40,17 @@ impl PollingService for NodeService {
         Duration::from_micros(self.ledger.get_store_time().0)
     }
 
-    async fn get_token_key(&self) -> Result<[u8; 32]> {
-        let derive_key = || async {
+    async fn get_token_keys(&self) -> Result<TokenKeys> {
+        let derive_keys = || async {
             let stored_key = self.ledger.get_or_create_token_key(rand::random()).await?;
             let mut hash = Sha256::new().chain_update(stored_key);
+            let recovery_key = hash.clone().chain_update("shoal recovery tokens").finalize().into();
             if let Some(secret) = &self.token_key.peer_secret {
                 hash.update(secret.derive_key("shoal tokens"));
             }
-            Ok(hash.finalize().into())
+            Ok(TokenKeys { statement_key: hash.finalize().into(), recovery_key })
         };
-        self.token_key.key.get_or_try_init(derive_key).await.copied()
+        self.token_key.key.get_or_try_init(derive_keys).await.copied()
     }
 
     async fn save_statement(&self, query_id: QueryId, statement: Bytes) -> Result<()> {
@@ -60,8 +61,8 @@ impl PollingService for NodeService {
         self.ledger.read_statement(query_id).await
     }
 
-    async fn abort_write(&self, query_id: QueryId) -> Result<()> {
-        shoal_commit::abort_write(&self.ledger, query_id).await
+    async fn find_or_abort_write(&self, query_id: QueryId) -> Result<bool> {
+        Ok(self.resolve_submission(query_id).await?.is_some())
     }
 
     async fn wait_for_page(
@@ -89,12 +90,9 @@ impl NodeService {
             return Ok(PageOutcome::Running);
         };
         let manifest = manifest?;
-        self.owners.check_grants(user, &manifest.header)?;
-        let (page, next_part_index) = match &manifest.outcome {
-            Outcome::Succeeded(result) => select_page(result, part_index),
-            Outcome::Failed(error) | Outcome::Cancelled(error) => {
-                return Ok(PageOutcome::Failed(error.clone()));
-            }
+        let (page, next_part_index) = match self.owners.check_outcome(user, &manifest)? {
+            Ok(result) => select_page(result, part_index),
+            Err(error) => return Ok(PageOutcome::Failed(error)),
         };
         let permit = self.results.try_admit_transfer(user, estimate_transfer_bytes(&page));
         let permit = permit.ok_or_else(|| {

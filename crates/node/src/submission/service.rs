@@ -4,7 +4,7 @@ use std::future::ready;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Schema};
 use async_trait::async_trait;
 use datafusion::scalar::ScalarValue;
 use futures::{FutureExt, StreamExt, TryStreamExt};
@@ -15,7 +15,7 @@ use shoal_core::{
     QueryStatus, Result,
 };
 use shoal_executor::{EncodedGraph, Executor, ResultIndex};
-use shoal_ledger::{Ledger, Manifest, Outcome, QueryHeader, parse_log_days};
+use shoal_ledger::{IdempotencyKey, Ledger, Manifest, Outcome, QueryHeader, parse_log_days};
 use shoal_monitor::{
     CostRanking, CostSelection, Monitor, Overview, PlanningTimes, QueryRecord, QueryReport,
     StatementTrace,
@@ -26,7 +26,7 @@ use shoal_scheduler::{AcceptRule, AdmissionRequest, Progress, Submission};
 use shoal_server::{
     Permit, PollingService, QueryRequest, QueryResult, QueryService, RequestMemory, WriteService,
 };
-use shoal_sql::{Description, Query, Session};
+use shoal_sql::{COMMAND_METADATA_KEY, Description, Query, Session};
 use shoal_storage::Storage;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
@@ -49,6 +49,7 @@ use crate::submission::owners::QueryOwners;
 use crate::submission::pages::TokenKey;
 use crate::submission::rejections::RejectionRecorder;
 use crate::submission::results::{ResultReader, estimate_transfer_bytes};
+use crate::submission::write_outcomes::PendingWrites;
 
 /// Planning is ranked as if it had begun this much earlier, so that it precedes the tasks of every
 /// dashboard that is not late. Planning that takes long loses the lead.
@@ -76,6 +77,7 @@ pub(crate) struct NodeService {
     pub(crate) result_index: Arc<ResultIndex>,
     pub(crate) sharing: Arc<QuerySharing>,
     pub(crate) owners: Arc<QueryOwners>,
+    pub(crate) pending_writes: PendingWrites,
     pub(crate) query_counter: QueryCounter,
     pub(crate) token_key: TokenKey,
     pub(crate) control: ControlHandle,
@@ -100,12 +102,15 @@ impl QueryService for NodeService {
     ) -> Result<Description> {
         let request = QueryRequest::new(session.clone(), query.clone(), Vec::new());
         let _planning = self.rejections.track_planning(&request);
-        self.observe_statement(request, |it| self.describe_or_forward(it, declared_types)).await
+        let describe =
+            |it| self.control.fail_when_isolated(self.describe_or_forward(it, declared_types));
+        self.observe_statement(request, describe).await
     }
 
     async fn explain(&self, request: QueryRequest, _is_verbose: bool) -> Result<String> {
         request.session.get_grants().check_statistics("EXPLAIN")?;
-        self.observe_statement(request, |it| self.explain_or_forward(it)).await
+        let explain = |it| self.control.fail_when_isolated(self.explain_or_forward(it));
+        self.observe_statement(request, explain).await
     }
 
     async fn submit(&self, request: QueryRequest) -> Result<QueryStatus> {
@@ -147,9 +152,19 @@ impl QueryService for NodeService {
         let result = expiry.run_until_cancelled(result).await;
         let result = result.unwrap_or_else(|| Err(report_drain_expiry(query_id)));
         let QueryResult { schema, batches } = match result {
-            Ok(outcome) => outcome?,
-            Err(error) => return Err(record_error(error).await),
+            Ok(outcome) => {
+                self.pending_writes.record_delivery(user, query_id);
+                outcome?
+            }
+            Err(error) => {
+                let error = self.pending_writes.convert_error(user, query_id, error);
+                return Err(record_error(error).await);
+            }
         };
+        if is_write_result(&schema) {
+            // Its one row is in the manifest, and a drain must not withhold it.
+            return Ok(QueryResult { schema, batches });
+        }
         let batches = batches.map(move |batch| {
             if expiry.is_cancelled() { Err(report_drain_expiry(query_id)) } else { batch }
         });
@@ -163,7 +178,8 @@ impl QueryService for NodeService {
             let manifest = self.forwarder.cancel_query(query_id).await?;
             Ok(self.describe_manifest(user, &manifest))
         };
-        self.control.fail_when_isolated(request).await
+        let status = self.control.fail_when_isolated(request).await;
+        status.map_err(|error| self.pending_writes.convert_error(user, query_id, error))
     }
 
     async fn record_rejection(&self, session: &Session, sql: &str, error: &Error) {
@@ -238,7 +254,13 @@ impl NodeService {
             return Err(report_shutdown());
         }
         let keyed_query = request.idempotency_key.is_some().then(|| request.query.clone());
-        let progress = self.submit_or_forward(request).await?;
+        // The requests that share an ID may retry it, so their protocol calls `find_or_abort_write` itself.
+        let progress = if request.is_catalog_write() && request.query_id.is_none() {
+            self.submit_write(request).boxed().await?
+        } else {
+            let query_id = request.query_id.unwrap_or_else(|| self.create_query_id());
+            self.control.fail_when_isolated(self.submit_or_forward(request, query_id)).await?
+        };
         let header = progress.get_header();
         if keyed_query.is_some_and(|query| query.get_text() != header.sql) {
             let message = format!(
@@ -248,6 +270,7 @@ impl NodeService {
             return Err(Error::new(ErrorKind::InvalidParameter, message));
         }
         self.owners.record_owner(header);
+        self.pending_writes.record_accept(header);
         Ok(self.describe_progress(&header.user, &progress))
     }
 
@@ -286,7 +309,7 @@ impl NodeService {
     ) -> Result<T> {
         request.trace = StatementTrace::default();
         let statement = self.rejections.watch_statement(&request);
-        statement.observe_work(self.control.fail_when_isolated(work(request))).await
+        statement.observe_work(work(request)).await
     }
 
     /// Admits and plans a query whose `query_id` another node may submit too, and makes this node its
@@ -307,27 +330,40 @@ impl NodeService {
         is_forwarded: bool,
     ) -> Result<Preparation> {
         request.session.get_grants().check_workload_class(request.session.get_workload_class())?;
-        let planning = self.rejections.track_planning(&request);
-        let mut key = None;
-        if let Some(text) = &request.idempotency_key {
-            let hash = hash_idempotency_key(request.session.get_user(), text);
-            let (state, lookup) =
-                self.store_access.observe_ledger(self.ledger.look_up_key(hash).await).await?;
-            if let Some(progress) = convert_lookup(lookup) {
-                return Ok(Preparation::Existing(progress));
-            }
-            key = Some(state);
+        let _planning = self.rejections.track_planning(&request);
+        let Some(text) = &request.idempotency_key else {
+            return self.admit_and_plan(request, query_id, is_forwarded, None).await;
+        };
+        let hash = hash_idempotency_key(request.session.get_user(), text);
+        let look_up_key = async || {
+            let lookup =
+                self.store_access.observe_ledger(self.ledger.look_up_key(hash).await).await;
+            lookup.map(|(key, lookup)| (key, convert_lookup(lookup).map(Preparation::Existing)))
+        };
+        let key = match look_up_key().await? {
+            (_, Some(existing)) => return Ok(existing),
+            (key, None) => key,
+        };
+        let is_write = request.is_catalog_write();
+        match self.admit_and_plan(request, query_id, is_forwarded, Some(key)).await {
+            // Another request with the key may have run the write meanwhile, and so caused the error.
+            Err(error) if is_write => look_up_key().await?.1.ok_or(error),
+            outcome => outcome,
         }
+    }
+
+    async fn admit_and_plan(
+        &self,
+        request: QueryRequest,
+        query_id: QueryId,
+        is_forwarded: bool,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Preparation> {
         let session = &request.session;
         let (class, user) = (session.get_workload_class(), session.derive_user_key());
         let mut reservation = self.control.start_planning(AdmissionRequest { class, user }).await?;
         reservation.count_claim = self.query_counter.claim_query(session, query_id).await?;
-        let is_keyed = key.is_some()
-            || is_forwarded
-            || request
-                .query
-                .get_write()
-                .is_some_and(|it| session.find_temporary_target(it).is_none());
+        let is_keyed = key.is_some() || is_forwarded || request.is_catalog_write();
         let retention = self.choose_retention(query_id, is_forwarded);
         // A transaction keeps the objects that its queries pin.
         let planned = if is_keyed || session.get_pinned_objects().is_some() {
@@ -336,7 +372,6 @@ impl NodeService {
         } else {
             self.plan_during_check(request, query_id).await?
         };
-        drop(planning);
         Ok(Preparation::Planned(Box::new(planned), key, reservation))
     }
 
@@ -349,7 +384,14 @@ impl NodeService {
         match preparation {
             Preparation::Existing(progress) => Ok(Acceptance::Durable(progress)),
             Preparation::Planned(planned, key, reservation) => {
+                let trace = planned.trace.clone();
+                trace.begin_accept_attempt();
                 let outcome = self.accept_query(*planned, key, reservation).await;
+                // The second is the error of a write that has lost its idempotency key.
+                if let Err(Error { kind: ErrorKind::Busy | ErrorKind::WriteConflict, .. }) = outcome
+                {
+                    trace.record_refused_attempt();
+                }
                 self.store_access.observe_ledger(outcome).await
             }
         }
@@ -364,12 +406,9 @@ impl NodeService {
             let is_interrupted = || self.control.is_isolated() || self.drain_expiry.is_cancelled();
             let manifest =
                 self.rejections.observe_wait(user, query_id, outcome, &is_interrupted).await?;
-            self.owners.check_grants(user, &manifest.header)?;
-            let result = match &manifest.outcome {
-                Outcome::Succeeded(result) => result,
-                Outcome::Failed(error) | Outcome::Cancelled(error) => {
-                    return Ok(Err(error.clone()));
-                }
+            let result = match self.owners.check_outcome(user, &manifest)? {
+                Ok(result) => result,
+                Err(error) => return Ok(Err(error)),
             };
             let size_bytes = estimate_transfer_bytes(result);
             let permit =
@@ -546,6 +585,10 @@ impl NodeService {
     }
 }
 
+fn is_write_result(schema: &Schema) -> bool {
+    schema.fields().first().is_some_and(|it| it.metadata().contains_key(COMMAND_METADATA_KEY))
+}
+
 fn get_unix_micros() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
@@ -569,7 +612,7 @@ fn describe_running(header: &QueryHeader, driver: NodeId) -> QueryStatus {
 }
 
 /// The hash is cryptographic, so that no user can choose a key that names another user's query.
-fn hash_idempotency_key(user: &str, idempotency_key: &str) -> QueryId {
+pub(super) fn hash_idempotency_key(user: &str, idempotency_key: &str) -> QueryId {
     let digest = Sha256::new()
         .chain_update((user.len() as u64).to_le_bytes())
         .chain_update(user)

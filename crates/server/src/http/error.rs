@@ -27,7 +27,7 @@ impl From<Error> for ApiError {
             Cancelled => StatusCode::CONFLICT,
             Busy => StatusCode::TOO_MANY_REQUESTS,
             Unavailable | TooManyConnections => StatusCode::SERVICE_UNAVAILABLE,
-            Internal | Corrupt | MissingFile | DriverLost | OutOfMemory => {
+            Internal | Corrupt | MissingFile | DriverLost | OutOfMemory | UnknownOutcome => {
                 StatusCode::INTERNAL_SERVER_ERROR
             }
             _ => StatusCode::BAD_REQUEST,

@@ -103,7 +103,10 @@ impl Connection {
             true => self.start_exchange(&mut closer).await?,
             false => self.continue_exchange().await?,
         } {
-            if let Err(error) = self.users.check_user(self.transaction.get_session().get_user()) {
+            // These only end a statement that has run, whose write may have committed.
+            if !matches!(request, Request::Sync(_) | Request::Flush(_))
+                && let Err(error) = self.users.check_user(self.transaction.get_session().get_user())
+            {
                 return self.wire.close_with_error(&error).await;
             }
             ends_exchange = match request {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use shoal_core::Result;
-use shoal_sql::{CursorCommand, Reattach, Statement};
+use shoal_sql::{CursorCommand, Dialect, Reattach, Statement};
 
 use super::connection::Connection;
 use super::wire::Failure;
@@ -61,6 +61,8 @@ pub(super) struct StoredStatement {
     pub(super) has_late_columns: bool,
     /// Absent only for a statement that has a query.
     pub(super) parsed: Option<Statement>,
+    /// The session's dialect when `parsed` was parsed, if that has a query.
+    dialect: Option<Dialect>,
     _permits: [Option<Permit>; 2],
 }
 
@@ -95,6 +97,7 @@ impl Connection {
             sql,
             row_source: RowSource::new(&statement),
             has_late_columns,
+            dialect: query.map(|_| self.transaction.get_session().get_dialect()),
             parsed: is_kept.then_some(statement),
             _permits: [text_permit, tree_permit],
         }))
@@ -104,9 +107,13 @@ impl Connection {
         &mut self,
         stored: &StoredStatement,
     ) -> Result<Option<Statement>, Failure> {
+        // Drivers prepare repeated statements unasked, so a text must mean the same as when it is sent anew.
+        let dialect = self.transaction.get_session().get_dialect();
         match &stored.parsed {
-            Some(statement) => Ok(Some(statement.clone())),
-            None => Ok(self.parse_script(&stored.sql).await?.0),
+            Some(statement) if stored.dialect.is_none_or(|it| it == dialect) => {
+                Ok(Some(statement.clone()))
+            }
+            _ => Ok(self.parse_script(&stored.sql).await?.0),
         }
     }
 

@@ -24,6 +24,7 @@ pub use self::temporary_objects::{
 };
 pub use self::transaction_modes::TransactionModes;
 use self::transaction_modes::{DEFAULT_MODE_SETTINGS, MODE_SETTINGS};
+use self::trino_properties::TimeLimits;
 use crate::{Dialect, Query};
 
 /// The PostgreSQL version that clients are told.
@@ -60,6 +61,7 @@ pub struct Session {
     /// What `RESET` restores, where it differs from the built-in default.
     defaults: BTreeMap<&'static str, String>,
     overrides: BTreeMap<&'static str, String>,
+    time_limits: TimeLimits,
     start_times: Option<StartTimes>,
     pinned_objects: Option<PinnedObjects>,
     /// `None` if the protocol keeps no state between statements.
@@ -87,6 +89,7 @@ impl Session {
             grants,
             defaults,
             overrides,
+            time_limits: TimeLimits::default(),
             start_times,
             pinned_objects,
             temporary_objects: None,
@@ -180,7 +183,8 @@ impl Session {
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
         if let Some(definition) = self.resolve_setting(name)? {
             let value = trino_properties::convert_value(name, value)?;
-            self.overrides.insert(definition.name, self.normalize_value(definition, &value)?);
+            let value = self.normalize_value(definition, &value)?;
+            self.replace_override(name, definition, Some(value));
         }
         Ok(())
     }
@@ -197,9 +201,14 @@ impl Session {
     pub fn reset(&mut self, name: Option<&str>) -> Result<()> {
         match name {
             Some(name) => {
-                drop(self.resolve_setting(name)?.map(|it| self.overrides.remove(it.name)))
+                if let Some(definition) = self.resolve_setting(name)? {
+                    self.replace_override(name, definition, None);
+                }
             }
-            None => self.overrides.retain(|name, _| MODE_SETTINGS.contains(name)),
+            None => {
+                self.overrides.retain(|name, _| MODE_SETTINGS.contains(name));
+                self.time_limits = TimeLimits::default();
+            }
         }
         Ok(())
     }
@@ -288,6 +297,22 @@ impl Session {
             }
             None => find_definition(name).map_or("", |definition| definition.default),
         }
+    }
+
+    /// `name` is the setting or the property that stands for `definition`.
+    fn replace_override(
+        &mut self,
+        name: &str,
+        definition: &settings::Definition,
+        mut value: Option<String>,
+    ) {
+        if definition.name == "statement_timeout" {
+            value = self.time_limits.replace_limit(name, value);
+        }
+        match value {
+            Some(value) => self.overrides.insert(definition.name, value),
+            None => self.overrides.remove(definition.name),
+        };
     }
 
     fn normalize_value(&self, definition: &settings::Definition, value: &str) -> Result<String> {

@@ -3,6 +3,7 @@
 use shoal_core::Result;
 
 use super::create_setting_error;
+use super::settings::parse_timeout;
 
 /// These choose among Trino's plans or divide its resources, and change no answer. A name may have
 /// a catalog before it.
@@ -20,11 +21,29 @@ const IGNORED_PROPERTIES: &str = "allow_pushdown_into_connectors colocated_join 
     statistics_enabled task_concurrency task_max_writer_count task_min_writer_count \
     task_writer_count use_preferred_write_partitioning";
 
+const TIME_LIMIT_PROPERTIES: [&str; 2] = ["query_max_execution_time", "query_max_run_time"];
+
+/// The values of [`TIME_LIMIT_PROPERTIES`], which both stand for `statement_timeout`.
+#[derive(Clone, Debug, Default)]
+pub(super) struct TimeLimits([Option<String>; 2]);
+
+impl TimeLimits {
+    /// Sets or resets the property `name`, or `statement_timeout` itself. Returns the limit that applies.
+    pub(super) fn replace_limit(&mut self, name: &str, value: Option<String>) -> Option<String> {
+        let Some(index) = TIME_LIMIT_PROPERTIES.iter().position(|it| *it == name) else {
+            *self = Self::default();
+            return value;
+        };
+        self.0[index] = value;
+        self.0.iter().flatten().min_by_key(|it| parse_timeout(it)).cloned()
+    }
+}
+
 /// Returns the setting that the property `name` stands for, or `None` if it has no effect.
 pub(super) fn find_setting_name(name: &str) -> Option<&str> {
     let unqualified = name.rsplit('.').next().unwrap_or(name);
     match name {
-        "query_max_execution_time" | "query_max_run_time" => Some("statement_timeout"),
+        _ if TIME_LIMIT_PROPERTIES.contains(&name) => Some("statement_timeout"),
         "time_zone_id" => Some("TimeZone"),
         _ if IGNORED_PROPERTIES.split(' ').any(|ignored| ignored == unqualified) => None,
         _ => Some(name),
@@ -34,7 +53,7 @@ pub(super) fn find_setting_name(name: &str) -> Option<&str> {
 /// Returns the value of the property `name` in the syntax of its setting.
 pub(super) fn convert_value(name: &str, value: &str) -> Result<String> {
     match name {
-        "query_max_execution_time" | "query_max_run_time" => convert_duration(name, value.trim()),
+        _ if TIME_LIMIT_PROPERTIES.contains(&name) => convert_duration(name, value.trim()),
         "time_zone_id" => Ok(convert_time_zone(value.trim())),
         _ => Ok(value.to_owned()),
     }

@@ -7,7 +7,7 @@ const FIRST_INTERNAL_CODE: u32 = 0x1_0000;
 const FIRST_RESOURCE_CODE: u32 = 0x2_0000;
 
 pub(super) fn format_error(error: &Error) -> Value {
-    let (name, code) = classify_error(error.kind);
+    let (name, code) = classify_error(error);
     let error_type = match code {
         ..FIRST_INTERNAL_CODE => "USER_ERROR",
         FIRST_INTERNAL_CODE..FIRST_RESOURCE_CODE => "INTERNAL_ERROR",
@@ -23,10 +23,16 @@ pub(super) fn format_error(error: &Error) -> Value {
     })
 }
 
-fn classify_error(kind: ErrorKind) -> (&'static str, u32) {
+fn classify_error(error: &Error) -> (&'static str, u32) {
     use ErrorKind::*;
-    match kind {
+    match error.kind {
         Syntax => ("SYNTAX_ERROR", 1),
+        // A timeout has the SQLSTATE of a cancellation, and the ledger stores only that and the message.
+        Cancelled
+            if ["timeout", "--result-retention"].iter().any(|it| error.message.contains(it)) =>
+        {
+            ("EXCEEDED_TIME_LIMIT", FIRST_RESOURCE_CODE + 3)
+        }
         Cancelled => ("USER_CANCELED", 3),
         PermissionDenied => ("PERMISSION_DENIED", 4),
         UndefinedStatement | UnknownQuery => ("NOT_FOUND", 5),
@@ -44,7 +50,7 @@ fn classify_error(kind: ErrorKind) -> (&'static str, u32) {
         UndefinedTable => ("TABLE_NOT_FOUND", 46),
         UndefinedColumn => ("COLUMN_NOT_FOUND", 47),
         TypeMismatch => ("TYPE_MISMATCH", 58),
-        Corrupt | DriverLost | Internal | MissingFile | Unavailable => {
+        Corrupt | DriverLost | Internal | MissingFile | Unavailable | UnknownOutcome => {
             ("GENERIC_INTERNAL_ERROR", FIRST_INTERNAL_CODE)
         }
         LimitExceeded | TooManyConnections => {

@@ -15,7 +15,9 @@ use super::commands::get_only_statement;
 use super::responses::{EncodedRows, Reply};
 use super::tokens::{Position, Token};
 use crate::parsing::parse_script;
-use crate::{PageOutcome, PollingService, QueryRequest, QueryService, ServerOptions};
+use crate::{
+    PageOutcome, PollingService, QueryRequest, QueryService, ServerOptions, report_unknown_outcome,
+};
 
 /// A client notices its own timeout or cancellation only between two polls.
 const MAX_POLL_WAIT: Duration = Duration::from_secs(2);
@@ -86,14 +88,41 @@ impl<'a> Execution<'a> {
         Ok(Reply::Rows { rows, is_last: next_part_index.is_none() })
     }
 
+    /// Returns the reply after `error` has ended the polls of `token`. It is definite only for a write that
+    /// can no longer commit.
+    pub(super) async fn report_failure(&self, token: &mut Token, error: Error) -> Reply {
+        if !token.is_write || error.kind == ErrorKind::UnknownOutcome {
+            return Reply::Failed(error);
+        }
+        if let Position::Start { .. } | Position::UnreadableStart = token.position {
+            match self.polling.find_or_abort_write(token.query_id).await {
+                Ok(false) => return Reply::Failed(error),
+                Ok(true) => {
+                    token.position = Position::Rows { part_index: 0 };
+                    return Reply::Pending;
+                }
+                Err(_) => {}
+            }
+        }
+        Reply::Failed(report_unknown_outcome(token.query_id, &error))
+    }
+
     /// A `GET` at another node may be about to start the query. So a read is started to be cancelled,
     /// and a write is aborted.
     pub(super) async fn cancel_statement(&self, mut token: Token) -> Result<()> {
         let is_accepted = match token.position {
-            Position::Start { is_write: true, .. } => {
-                self.find_or_abort_query(&token, true).await?
+            Position::Start { .. } | Position::UnreadableStart if token.is_write => {
+                self.polling.find_or_abort_write(token.query_id).await?
             }
-            _ => matches!(self.start_once(&mut token).await, Ok(None)),
+            Position::UnreadableStart => true,
+            _ => match self.start_once(&mut token).await {
+                Ok(rows) => rows.is_none(),
+                // Another node may have started the query, or may still.
+                Err(error) if error.kind.may_be_node_local() || is_poll_failure(&error) => {
+                    return Err(error);
+                }
+                Err(_) => false,
+            },
         };
         if is_accepted {
             self.service.cancel(&token.user, token.query_id).await?;
@@ -101,31 +130,37 @@ impl<'a> Execution<'a> {
         Ok(())
     }
 
-    /// Returns whether an earlier request for `token` has submitted its query. If not, one may still do
-    /// so at a paused node, and `aborts_write` keeps that from committing.
-    async fn find_or_abort_query(&self, token: &Token, aborts_write: bool) -> Result<bool> {
-        let find_query = async || match self.service.get_status(&token.user, token.query_id).await {
+    /// Returns whether an earlier request for `token` has submitted its query.
+    async fn is_accepted(&self, token: &Token) -> Result<bool> {
+        match self.service.get_status(&token.user, token.query_id).await {
             Err(error) if error.kind == ErrorKind::UnknownQuery => Ok(false),
             status => status.map(|_| true),
-        };
-        match find_query().await? {
-            false if aborts_write => self.polling.abort_write(token.query_id).await?,
-            is_accepted => return Ok(is_accepted),
         }
-        find_query().await
     }
 
     /// Moves `token` past [`Position::Start`], or returns the rows of a statement without a query.
     async fn start_once(&self, token: &mut Token) -> Result<Option<RecordBatch>> {
-        let Position::Start { inline_statement, deadline_seconds, is_write } = &token.position
-        else {
-            return Ok(None);
+        let (inline_statement, deadline_seconds) = match &token.position {
+            Position::Start { inline_statement, deadline_seconds, .. } => {
+                (inline_statement, deadline_seconds)
+            }
+            Position::UnreadableStart => {
+                let message =
+                    "the statement was posted to a node with another peer_secret: submit it again";
+                return Err(Error::new(ErrorKind::UnknownQuery, message));
+            }
+            Position::Rows { .. } | Position::Report => return Ok(None),
         };
         let mut position = Position::Rows { part_index: 0 };
         let start = async {
             if self.polling.get_cluster_time().as_secs() > *deadline_seconds {
                 let message = "the statement was not fetched within the retention of results";
-                return Err(Error::new(ErrorKind::UnknownQuery, message));
+                let error = Error::new(ErrorKind::UnknownQuery, message);
+                // An earlier request may have run the write, whose records have expired since.
+                return Err(match token.is_write {
+                    true => report_unknown_outcome(token.query_id, &error),
+                    false => error,
+                });
             }
             let encoded = match inline_statement {
                 Some(encoded) => encoded.clone().into(),
@@ -140,7 +175,7 @@ impl<'a> Execution<'a> {
             Ok(Start::Answered(rows)) => return Ok(Some(rows)),
             Ok(Start::Accepted(query_id)) => token.query_id = query_id,
             Err(error) => {
-                if !self.find_or_abort_query(token, *is_write && !is_poll_failure(&error)).await? {
+                if !self.is_accepted(token).await? {
                     return Err(error);
                 }
             }

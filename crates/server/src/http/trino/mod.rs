@@ -105,6 +105,7 @@ async fn open_statement(
         return Err(error);
     }
     let is_write = write.is_some();
+    token.is_write = is_write;
     if let Some(Statement::Query(query)) = script.get_only_statement()
         && !is_write
         && session.get_workload_class() == WorkloadClass::Dashboard
@@ -139,13 +140,13 @@ pub(super) async fn get_page(
     Extension(options): Extension<ServerOptions>,
     Extension(admission): Extension<Admission>,
     Extension(read_ahead): Extension<ReadAhead>,
-    Path((_, sealed_token)): Path<(String, String)>,
+    Path(segments): Path<(String, String)>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     let responder = Responder::new(&*service, &options, &headers).await?;
-    let mut token = responder.open_token(&sealed_token, &admission)?;
+    let mut token = responder.open_token(&segments.into(), &admission)?;
     let failed_poll_count = std::mem::take(&mut token.failed_poll_count);
-    let outcome = match read_ahead.take_page(&token).await {
+    let outcome = match read_ahead.take_page(&token, &options.users.load_full()).await {
         Some((reply, next_token)) => {
             token = next_token;
             Ok(reply)
@@ -154,7 +155,7 @@ pub(super) async fn get_page(
     };
     if let Ok(Reply::Rows { is_last: false, .. }) = outcome {
         let (service, options, mut next_token) = (service.clone(), options.clone(), token.clone());
-        read_ahead.start_page(token.clone(), async move {
+        read_ahead.start_page(token.clone(), options.users.load_full(), async move {
             let reply =
                 Execution::new(&*service, &options)?.poll_statement(&mut next_token).await?;
             Ok((reply, next_token))
@@ -168,7 +169,7 @@ pub(super) async fn get_page(
             token.failed_poll_count = failed_poll_count + 1;
             Reply::Pending
         }
-        Err(error) => Reply::Failed(error),
+        Err(error) => Execution::new(&*service, &options)?.report_failure(&mut token, error).await,
     };
     Ok(responder.create_response(token, reply))
 }
@@ -183,11 +184,11 @@ pub(super) async fn cancel_statement(
     State(service): Service,
     Extension(options): Extension<ServerOptions>,
     Extension(admission): Extension<Admission>,
-    Path((_, sealed_token)): Path<(String, String)>,
+    Path(segments): Path<(String, String)>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     let responder = Responder::new(&*service, &options, &headers).await?;
-    let token = responder.open_token(&sealed_token, &admission)?;
+    let token = responder.open_token(&segments.into(), &admission)?;
     Execution::new(&*service, &options)?.cancel_statement(token).await?;
     Ok(StatusCode::NO_CONTENT.into_response())
 }

@@ -145,7 +145,7 @@ impl<'a> Responder<'a> {
         headers: &HeaderMap,
     ) -> Result<Self> {
         let polling = service.get_polling_service()?;
-        let cipher = TokenCipher::new(&polling.get_token_key().await?);
+        let cipher = TokenCipher::new(&polling.get_token_keys().await?);
         // Each proxy appends its own value.
         let get_first = |name| Some(get_header(headers, name)?.split(',').next()?.to_owned());
         let has_tls =
@@ -156,10 +156,15 @@ impl<'a> Responder<'a> {
     }
 
     /// Authenticates a request by its token alone.
-    pub(super) fn open_token(&self, sealed_token: &str, admission: &Admission) -> Result<Token> {
-        let token = self.cipher.open_token(sealed_token, self.polling.get_cluster_time())?;
+    pub(super) fn open_token(
+        &self,
+        segments: &[String; 2],
+        admission: &Admission,
+    ) -> Result<Token> {
+        let token = self.cipher.open_token(segments, self.polling.get_cluster_time())?;
         let users = self.options.users.load();
-        if !users.is_empty() && users.get_account_id(&token.user).is_none() {
+        // A removed user can start no write, but must learn the outcome of one that has started.
+        if !token.is_write && !users.is_empty() && users.get_account_id(&token.user).is_none() {
             return Err(report_failed_login(&token.user));
         }
         admission.check_user(&token.user)?;
@@ -175,8 +180,8 @@ impl<'a> Responder<'a> {
             Reply::Failed(_) => "FAILED",
         };
         let next_uri = (state == "RUNNING").then(|| {
-            let sealed_token = self.cipher.seal_token(&token, self.polling.get_cluster_time());
-            format!("{base_url}/v1/statement/{id}/{sealed_token}")
+            let segments = self.cipher.seal_token(&token, self.polling.get_cluster_time());
+            format!("{base_url}/v1/statement/{}", segments.join("/"))
         });
         let no_columns = Value::Array(Vec::new());
         let mut document = Document {

@@ -1,15 +1,21 @@
-//! The last segment of a `nextUri`.
+//! The last segments of a `nextUri`.
 //!
 //! Clients send no credentials there, so the token is authenticated and expires. It may hold the
 //! statement, and proxies log URLs, so it is encrypted too.
+//!
+//! The segment before it has the query's ID and a *recovery token*: a copy without the statement, under a key
+//! that does not depend on the peer secret. So a query continues while that secret changes.
 
 use std::time::Duration;
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_core::{Error, ErrorKind, QueryId, Result};
+
+use crate::{TokenKeys, report_unknown_outcome};
 
 /// A client may pause for at least this long between two requests.
 const MIN_LIFETIME_SECONDS: u64 = 3600;
@@ -18,6 +24,7 @@ const EXPIRY_STEP_SECONDS: u64 = 600;
 
 /// Change it with the fields of [`Token`], so that no build misreads the tokens of another.
 const FORMAT_LABEL: &[u8] = b"shoal trino token 1";
+const RECOVERY_SEPARATOR: char = '.';
 
 /// All that a node needs to continue a statement.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,6 +37,9 @@ pub(super) struct Token {
     /// The number of polls in a row that have failed.
     pub(super) failed_poll_count: u8,
     pub(super) position: Position,
+    /// Only the recovery token has it.
+    #[serde(skip)]
+    pub(super) is_write: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,49 +50,99 @@ pub(super) enum Position {
     Rows { part_index: usize },
     /// The query of `EXPLAIN ANALYZE` is accepted.
     Report,
+    /// Like `Start`, but the statement was sealed under another peer secret, and cannot be started here.
+    UnreadableStart,
 }
 
 impl Token {
     pub(super) fn new(user: String, query_id: QueryId, has_parametric_datetime: bool) -> Self {
         let position = Position::Rows { part_index: 0 };
-        Self { user, query_id, has_parametric_datetime, failed_poll_count: 0, position }
+        Self {
+            user,
+            query_id,
+            has_parametric_datetime,
+            failed_poll_count: 0,
+            position,
+            is_write: false,
+        }
     }
 }
 
 /// With a constant nonce, GCM-SIV reveals only whether two tokens are equal.
-pub(super) struct TokenCipher(LessSafeKey);
+pub(super) struct TokenCipher {
+    statement_key: LessSafeKey,
+    recovery_key: LessSafeKey,
+}
 
 impl TokenCipher {
-    pub(super) fn new(key: &[u8; 32]) -> Self {
-        Self(LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, key).expect("a key of 32 bytes")))
+    pub(super) fn new(keys: &TokenKeys) -> Self {
+        let [statement_key, recovery_key] = [&keys.statement_key, &keys.recovery_key].map(|key| {
+            LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, key).expect("a key of 32 bytes"))
+        });
+        Self { statement_key, recovery_key }
     }
 
-    /// `now` is a Unix time.
-    pub(super) fn seal_token(&self, token: &Token, now: Duration) -> String {
+    /// Returns the two segments. `now` is a Unix time.
+    pub(super) fn seal_token(&self, token: &Token, now: Duration) -> [String; 2] {
         let expiry_seconds =
             (now.as_secs() + MIN_LIFETIME_SECONDS).next_multiple_of(EXPIRY_STEP_SECONDS);
-        let mut sealed =
-            postcard::to_stdvec(&(expiry_seconds, token)).expect("a token has a known length");
-        self.0
-            .seal_in_place_append_tag(create_nonce(), Aad::from(FORMAT_LABEL), &mut sealed)
-            .expect("a token is far shorter than the cipher's limit");
-        BASE64_URL_SAFE_NO_PAD.encode(sealed)
+        let sealed = seal_value(&self.statement_key, FORMAT_LABEL, &(expiry_seconds, token));
+        let recovery = (expiry_seconds, remove_statement(token.clone()), token.is_write);
+        let recovery = seal_value(&self.recovery_key, &create_recovery_label(&sealed), &recovery);
+        [format!("{}{RECOVERY_SEPARATOR}{recovery}", token.query_id), sealed]
     }
 
-    pub(super) fn open_token(&self, text: &str, now: Duration) -> Result<Token> {
-        let decode = || {
-            let mut sealed = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
-            let plaintext =
-                self.0.open_in_place(create_nonce(), Aad::from(FORMAT_LABEL), &mut sealed).ok()?;
-            postcard::from_bytes::<(u64, Token)>(plaintext).ok()
+    pub(super) fn open_token(&self, [id, sealed]: &[String; 2], now: Duration) -> Result<Token> {
+        let recovery = id.split_once(RECOVERY_SEPARATOR).and_then(|(_, text)| {
+            open_value::<(u64, Token, bool)>(
+                &self.recovery_key,
+                &create_recovery_label(sealed),
+                text,
+            )
+        });
+        let is_write = recovery.as_ref().is_some_and(|it| it.2);
+        let opened = open_value::<(u64, Token)>(&self.statement_key, FORMAT_LABEL, sealed)
+            .or(recovery
+                .map(|(expiry_seconds, token, _)| (expiry_seconds, remove_statement(token))));
+        let Some((expiry_seconds, mut token)) = opened else {
+            let message = "this nextUri was not issued by this cluster";
+            return Err(Error::new(ErrorKind::UnknownQuery, message));
         };
-        let message = match decode() {
-            Some((expiry_seconds, token)) if now.as_secs() <= expiry_seconds => return Ok(token),
-            Some(_) => "this nextUri has expired",
-            None => "this nextUri was not issued by this cluster",
-        };
-        Err(Error::new(ErrorKind::UnknownQuery, message))
+        token.is_write =
+            is_write || matches!(token.position, Position::Start { is_write: true, .. });
+        let error = Error::new(ErrorKind::UnknownQuery, "this nextUri has expired");
+        match now.as_secs() <= expiry_seconds {
+            true => Ok(token),
+            false if token.is_write => Err(report_unknown_outcome(token.query_id, &error)),
+            false => Err(error),
+        }
     }
+}
+
+/// Whoever can read the ledger can forge a recovery token, which must therefore start no statement.
+fn remove_statement(token: Token) -> Token {
+    match token.position {
+        Position::Start { .. } => Token { position: Position::UnreadableStart, ..token },
+        _ => token,
+    }
+}
+
+/// A recovery token is valid only beside the token that it copies.
+fn create_recovery_label(sealed_token: &str) -> Vec<u8> {
+    [FORMAT_LABEL, sealed_token.as_bytes()].concat()
+}
+
+fn seal_value(key: &LessSafeKey, label: &[u8], value: &impl Serialize) -> String {
+    let mut sealed = postcard::to_stdvec(value).expect("a token has a known length");
+    key.seal_in_place_append_tag(create_nonce(), Aad::from(label), &mut sealed)
+        .expect("a token is far shorter than the cipher's limit");
+    BASE64_URL_SAFE_NO_PAD.encode(sealed)
+}
+
+fn open_value<T: DeserializeOwned>(key: &LessSafeKey, label: &[u8], text: &str) -> Option<T> {
+    let mut sealed = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
+    postcard::from_bytes(key.open_in_place(create_nonce(), Aad::from(label), &mut sealed).ok()?)
+        .ok()
 }
 
 fn create_nonce() -> Nonce {
@@ -93,17 +153,33 @@ fn create_nonce() -> Nonce {
 mod tests {
     use super::*;
 
+    fn create_cipher(statement_byte: u8, recovery_byte: u8) -> TokenCipher {
+        let (statement_key, recovery_key) = ([statement_byte; 32], [recovery_byte; 32]);
+        TokenCipher::new(&TokenKeys { statement_key, recovery_key })
+    }
+
     #[test]
     fn token_opens_only_unchanged_with_its_key_and_before_its_expiry() {
-        let (cipher, now) = (TokenCipher::new(&[1; 32]), Duration::from_secs(1_000_001));
+        let (cipher, now) = (create_cipher(1, 2), Duration::from_secs(1_000_001));
         let token = Token::new("maria".to_owned(), QueryId(7), true);
         let sealed = cipher.seal_token(&token, now);
         assert_eq!(cipher.open_token(&sealed, now + Duration::from_mins(60)).unwrap(), token);
         assert!(cipher.open_token(&sealed, now + Duration::from_mins(70)).is_err());
-        assert!(TokenCipher::new(&[2; 32]).open_token(&sealed, now).is_err());
-        for input in shoal_fuzz::generate_inputs(std::slice::from_ref(&sealed), 2000) {
-            let text = input.to_text();
-            assert_eq!(cipher.open_token(&text, now).is_ok(), *text == *sealed);
+        assert!(create_cipher(3, 4).open_token(&sealed, now).is_err());
+        for input in shoal_fuzz::generate_inputs(&sealed[1..], 2000) {
+            let segments = [sealed[0].clone(), input.to_text().to_string()];
+            assert_eq!(cipher.open_token(&segments, now).is_ok(), segments == sealed);
         }
+    }
+
+    #[test]
+    fn forged_recovery_token_starts_no_statement() {
+        let (cipher, inline_statement) = (create_cipher(1, 2), Some(vec![1]));
+        let position = Position::Start { inline_statement, deadline_seconds: 9, is_write: true };
+        let token = Token { position, ..Token::new("admin".to_owned(), QueryId(7), true) };
+        let forged =
+            seal_value(&cipher.recovery_key, &create_recovery_label("x"), &(9_u64, token, true));
+        let opened = cipher.open_token(&[format!("7.{forged}"), "x".to_owned()], Duration::ZERO);
+        assert_eq!(opened.unwrap().position, Position::UnreadableStart);
     }
 }
