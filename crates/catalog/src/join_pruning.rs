@@ -16,12 +16,10 @@ use datafusion::common::{Column, DFSchema, NullEquality, Result, ScalarValue};
 use datafusion::datasource::{DefaultTableSource, provider_as_source};
 use datafusion::execution::{SessionState, TaskContext};
 use datafusion::logical_expr::expr_rewriter::unnormalize_col;
-use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::utils::{disjunction, merge_schema, split_conjunction};
 use datafusion::logical_expr::{
     Aggregate, Expr, FetchType, Join, JoinType, LogicalPlan, SkipType, TableScan, lit,
 };
-use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::SessionConfig;
 use futures::TryStreamExt;
@@ -30,6 +28,7 @@ use shoal_core::TestSwitch;
 use shoal_functions::extreme_rows::ExtremeRows;
 use shoal_functions::fallibility::can_expr_fail;
 use shoal_functions::lists::SINGLE_ELEMENT;
+use shoal_functions::simplify::coerce_and_simplify;
 use shoal_scan::{ScanContext, TableScanExec};
 
 use crate::Table;
@@ -355,8 +354,7 @@ fn trace_expression(
                     && expression.column_refs().iter().any(|it| table.may_be_ordered_by(&it.name))
             };
             if scan.fetch.is_none() && get_table(scan).is_some_and(can_prune) {
-                let context = SimplifyContext::builder().with_schema(plan.schema().clone()).build();
-                let simplified = ExprSimplifier::new(context).simplify(expression.clone());
+                let simplified = coerce_and_simplify(expression.clone(), plan.schema());
                 found.push((path, unnormalize_col(simplified.unwrap_or(expression))));
             }
         }

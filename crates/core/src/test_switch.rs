@@ -16,7 +16,7 @@ pub enum TestSwitch {
     /// from its producer.
     TinyTasks,
     /// The rows of every operator are checked against the orderings, keys, constants and ranges
-    /// that it claims. Nothing is fused.
+    /// that it claims, and the types of expressions after every optimiser rule. Nothing is fused.
     CheckClaims,
     /// Every join that can be shuffled is, and no node scans a build side for itself.
     ShuffleJoins,

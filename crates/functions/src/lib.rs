@@ -45,6 +45,7 @@ mod registry;
 pub mod result_size;
 mod row;
 pub mod series;
+pub mod simplify;
 mod string_agg;
 pub mod strings;
 pub mod text;

@@ -7,8 +7,6 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::record_batch::{RecordBatch, RecordBatchOptions};
 use datafusion::common::{DFSchema, Result as DataFusionResult, ScalarValue};
 use datafusion::logical_expr::Expr;
-use datafusion::logical_expr::simplify::SimplifyContext;
-use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::PhysicalExpr;
 use datafusion::sql::sqlparser::ast;
@@ -51,9 +49,7 @@ impl ScalarExpression {
     fn from_expr(expr: Expr, columns: Vec<Field>) -> DataFusionResult<Self> {
         let input_schema = Arc::new(Schema::new(columns));
         let schema = Arc::new(DFSchema::try_from(input_schema.clone())?);
-        let simplifier =
-            ExprSimplifier::new(SimplifyContext::builder().with_schema(schema.clone()).build());
-        let expr = simplifier.simplify(simplifier.coerce(expr, &schema)?)?;
+        let expr = shoal_functions::simplify::coerce_and_simplify(expr, &schema)?;
         let expr = get_shared_state().create_physical_expr(expr, &schema)?;
         Ok(Self { data_type: expr.data_type(&input_schema)?, expr, input_schema })
     }

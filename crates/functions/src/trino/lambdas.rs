@@ -15,9 +15,7 @@ use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue, internal_datafusion_err, internal_err};
 use datafusion::execution::TaskContext;
-use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{ColumnarValue, Expr, lit};
-use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::physical_expr::expressions::{Column, Literal};
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr, create_physical_expr};
 use datafusion_proto::physical_plan::DefaultPhysicalExtensionCodec;
@@ -113,9 +111,7 @@ pub fn is_call(expr: &Expr) -> bool {
 /// Serialises `body`, which reads only the columns `fields`.
 pub fn encode_body(body: Expr, fields: Vec<Field>) -> Result<Expr> {
     let schema = Arc::new(DFSchema::try_from(Schema::new(fields))?);
-    let simplifier =
-        ExprSimplifier::new(SimplifyContext::builder().with_schema(Arc::clone(&schema)).build());
-    let body = simplifier.simplify(simplifier.coerce(body, &schema)?)?;
+    let body = crate::simplify::coerce_and_simplify(body, &schema)?;
     let body = create_physical_expr(&body, &schema, &Default::default(), &Default::default())?;
     Ok(lit(ScalarValue::Binary(Some(
         serialize_physical_expr(&body, &DefaultPhysicalExtensionCodec {})?.encode_to_vec(),

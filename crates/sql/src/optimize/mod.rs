@@ -13,6 +13,7 @@ pub(crate) mod plans;
 pub(crate) mod rules;
 mod scalar_joins;
 mod shared_ctes;
+mod type_check;
 mod unnesting;
 mod volatility;
 

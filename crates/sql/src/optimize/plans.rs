@@ -5,14 +5,13 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, DFSchemaRef, JoinConstraint, NullEquality, Result};
-use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::utils::{conjunction, grouping_set_to_exprlist};
 use datafusion::logical_expr::{
     Aggregate, Expr, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder, MaterializedCteId,
     MaterializedCtePlan, Projection, Sort, SortExpr, Subquery, Window, lit, scalar_subquery, when,
 };
-use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use itertools::Itertools;
+use shoal_functions::simplify::coerce_and_simplify;
 
 /// More stack than the rewrite of one operator uses.
 const STACK_RESERVE_BYTES: usize = 512 << 10;
@@ -103,10 +102,7 @@ pub(crate) fn has_at_most_one_row(plan: &LogicalPlan) -> bool {
 
 /// Simplifies `expr`. One that fails is returned unchanged, to fail only if a row evaluates it.
 pub(crate) fn simplify_expression(expr: Expr, schema: &DFSchemaRef) -> Expr {
-    let context = SimplifyContext::builder().with_schema(Arc::clone(schema)).build();
-    let simplifier = ExprSimplifier::new(context);
-    let coerced = simplifier.coerce(expr.clone().unalias_nested().data, schema);
-    coerced.and_then(|it| simplifier.simplify(it)).unwrap_or(expr)
+    coerce_and_simplify(expr.clone().unalias_nested().data, schema).unwrap_or(expr)
 }
 
 /// Returns the value of `expr` if it is a constant that is not NULL.

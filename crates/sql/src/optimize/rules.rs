@@ -53,10 +53,12 @@ use super::guards::null_equal_joins::extract_equijoin_predicate;
 use super::guards::outer_joins::eliminate_outer_join;
 use super::guards::projection_pushdown::GuardedProjectionPushdown;
 use super::guards::sanity_check::WrapPlan;
+use super::guards::simplified_types::simplify_expressions;
 use super::guards::sorts::PlaceSorts;
 use super::pattern_tests::BoundPatternTests;
 use super::scalar_joins::convert_scalar_joins;
 use super::shared_ctes::filter_shared_cte;
+use super::type_check::add_type_check;
 use super::volatility::project_merged_calls;
 
 type PhysicalRule = Arc<dyn PhysicalOptimizerRule + Send + Sync>;
@@ -82,7 +84,7 @@ pub(crate) fn create_logical_rules() -> Vec<LogicalRule> {
     let rules: Vec<LogicalRule> = vec![
         guard_rule(OptimizeUnions::new(), optimize_unions),
         Arc::new(UnionsToFilter::new()),
-        Arc::new(SimplifyExpressions::new()),
+        guard_rule(SimplifyExpressions::new(), simplify_expressions),
         Arc::clone(&dependency_rule),
         Arc::new(ReplaceDistinctWithAggregate::new()),
         Arc::clone(&dependency_rule),
@@ -112,7 +114,7 @@ pub(crate) fn create_logical_rules() -> Vec<LogicalRule> {
         create_rule("rename_join_keys", Some(TopDown), rename_join_keys),
         create_rule("hint_extreme_rows", Some(BottomUp), hint_extreme_rows),
     ];
-    rules.into_iter().map(bound_rule).collect()
+    rules.into_iter().map(add_type_check).map(bound_rule).collect()
 }
 
 /// These rules of DataFusion are omitted:

@@ -10,4 +10,5 @@ pub(super) mod null_equal_joins;
 pub(super) mod outer_joins;
 pub(super) mod projection_pushdown;
 pub(super) mod sanity_check;
+pub(super) mod simplified_types;
 pub(super) mod sorts;
