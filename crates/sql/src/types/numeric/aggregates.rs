@@ -2,7 +2,7 @@
 
 use arrow::datatypes::DataType;
 use datafusion::common::Result;
-use datafusion::logical_expr::{Operator, lit};
+use datafusion::logical_expr::{Expr, Operator, lit};
 use shoal_functions::decimals::{self, AGGREGATE_PREFIX, DEFAULT_ARROW_SCALE};
 use shoal_functions::lists;
 
@@ -21,6 +21,9 @@ impl Typer {
         let [value] = &call.arguments[..] else { return None };
         let kind = Some(value.get_kind()).filter(|it| *it == Kind::Integer || it.is_numeric())?;
         Some(match call.name {
+            "sum" if matches!(value.get_type(), DataType::Int32 | DataType::UInt32) => self
+                .bind_exact_sum(call, value.clone())
+                .and_then(|sum| self.bind_cast(sum, &SqlType::BIGINT)),
             "sum" => self.bind_exact_sum(call, value.clone()),
             "avg" => self.bind_exact_average(call, value.clone()),
             "stddev" | "stddev_pop" | "var" | "var_pop" => {
@@ -39,6 +42,10 @@ impl Typer {
         match *value.get_type() {
             DataType::Int64 | DataType::UInt64 => {
                 call.apply("sum", vec![self.convert_to_decimal(value)?])
+            }
+            DataType::Int32 | DataType::UInt32 if !is_small_constant(&value.expr) => {
+                let value = self.convert_operand(value, DataType::Int64)?;
+                self.bind_exact_sum(call, value)
             }
             DataType::Decimal128(precision, scale) if precision > MAX_PRECISION_FOR_128_BITS => {
                 let sum = call
@@ -152,6 +159,19 @@ impl Typer {
         };
         let result = call.apply(&format!("{AGGREGATE_PREFIX}{name}"), arguments)?;
         Ok(Bound { sql_type: limits.to_numeric_type(), ..result })
+    }
+}
+
+/// Returns whether each value of `expr` is a constant in the range of `smallint`, as in a conditional
+/// count. Like a `smallint`, it needs 2^48 rows to overflow a `bigint`.
+fn is_small_constant(expr: &Expr) -> bool {
+    match expr {
+        Expr::Literal(value, _) => value.cast_to(&DataType::Int16).is_ok(),
+        Expr::Case(case) => {
+            let mut branches = case.when_then_expr.iter().map(|it| &it.1).chain(&case.else_expr);
+            branches.all(|it| is_small_constant(it))
+        }
+        _ => false,
     }
 }
 
