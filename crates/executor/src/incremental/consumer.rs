@@ -18,6 +18,7 @@ use shoal_planner::{PlanRef, is_deterministic};
 
 use super::hash_index::KeyHash;
 use super::keyed_rows::{KeyedRows, subtract_equal_rows};
+use super::list_order::ListOrder;
 use super::reduction::{Reduction, collect_rows, create_leaf, encode_sort_keys};
 use crate::attempt::reuse::copy_batch;
 use crate::attempt::stage::replace_children;
@@ -45,7 +46,11 @@ pub(super) struct ConsumerState {
 
 impl Consumer {
     /// Returns `None` unless the rows that it keeps are determined by those of each key.
-    pub(super) fn new(plan: &PlanRef, functions: &TaskContext) -> Result<Option<Self>> {
+    pub(super) fn new(
+        plan: &PlanRef,
+        list_order: ListOrder,
+        functions: &TaskContext,
+    ) -> Result<Option<Self>> {
         // Which states they merge depends on the other keys of a batch, and none has to.
         let remove_merge = |operator: PlanRef| {
             let aggregate = operator.downcast_ref::<AggregateExec>();
@@ -67,7 +72,9 @@ impl Consumer {
         let top = plan.downcast_ref::<ProjectionExec>().map_or(&plan, ProjectionExec::input);
         let consumer = match top.downcast_ref::<SortExec>() {
             Some(sort) if sort.fetch().is_some() => Self::TopRows { sort: top.clone(), plan },
-            _ => Reduction::new(&plan, functions)?.map_or(Self::Rows(plan), Self::Groups),
+            _ => {
+                Reduction::new(&plan, list_order, functions)?.map_or(Self::Rows(plan), Self::Groups)
+            }
         };
         let body = match &consumer {
             Self::Groups(reduction) => reduction.get_plan().children()[0],
@@ -77,11 +84,12 @@ impl Consumer {
             let aggregate = operator.downcast_ref::<AggregateExec>();
             Ok(aggregate.is_some_and(|it| it.mode().output_mode() == AggregateOutputMode::Partial))
         })?;
-        // A percentile does not depend on the order of its list. If another function does, the
-        // removed rows are not found.
+        // A percentile does not depend on the order of its list.
         let is_determined = is_deterministic(body)
             || matches!(consumer, Self::Rows(_))
-                && find_percentiles(body).is_some_and(|it| is_deterministic(it.plan.children()[0]));
+                && find_percentiles(body).is_some_and(|it| {
+                    it.is_order_independent() && is_deterministic(it.plan.children()[0])
+                });
         Ok((is_determined && !has_states && !body.schema().fields().is_empty()).then_some(consumer))
     }
 

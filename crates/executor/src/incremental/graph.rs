@@ -31,6 +31,7 @@ use super::create_fallback_error;
 use super::jobs::JobRunner;
 use super::joined_tables::JoinedTables;
 use super::keyed_rows::{KeyHashes, KeyedRows};
+use super::list_order::ListOrder;
 use super::outputs::{InlinedShuffle, KeyedOutput, StageOutputs, list_probe_path};
 use super::reduction::Reduction;
 use super::scan_stage::{ScanStage, ScanState};
@@ -101,6 +102,7 @@ struct DecodedStage {
     index: StageIndex,
     inputs: Vec<StageInput>,
     bucket_rule: BucketRule,
+    list_order: ListOrder,
     plan: PlanRef,
     /// The columns whose hash assigns the output to several buckets, if there are such.
     key_columns: Option<Vec<usize>>,
@@ -155,8 +157,11 @@ impl GraphRun {
 
     fn decode_stage(&self, graph: &QueryGraph, index: StageIndex) -> Result<DecodedStage> {
         let stage = &graph.stages[index as usize];
-        let Fragment { plan, keys, bucket_rule, bucket_count, .. } =
-            self.jobs.executor.fragments.decode_generic(&stage.fragment)?;
+        let decode_fragment =
+            |it: &Stage| self.jobs.executor.fragments.decode_generic(&it.fragment);
+        let Fragment { plan, keys, bucket_rule, bucket_count, .. } = decode_fragment(stage)?;
+        let all_plans = graph.stages.iter().map(|it| Ok(decode_fragment(it)?.plan));
+        let list_order = ListOrder::from_plans(&plan, all_plans)?;
         let tasks: Vec<_> = match &stage.tasks {
             Tasks::Scan(tasks) => {
                 tasks.iter().map(|it| TaskDescriptor::decode(&it.descriptor)).try_collect()?
@@ -173,6 +178,7 @@ impl GraphRun {
             inputs: stage.list_data_inputs().copied().collect(),
             plan: narrow_struct_columns(plan)?,
             bucket_rule,
+            list_order,
             key_columns,
             tasks,
             shuffle: None,
@@ -216,6 +222,7 @@ impl GraphRun {
         Ok(Some(DecodedStage {
             index: consumer.index,
             plan: Arc::clone(&consumer.plan).transform_up(replace_exchange).data()?,
+            list_order: consumer.list_order,
             key_columns: consumer.key_columns.clone(),
             shuffle: Some(InlinedShuffle {
                 input: consumer.inputs[0],
@@ -290,7 +297,7 @@ impl GraphRun {
                 true => separate_joined_tables(&plan)?,
                 false => (plan, Vec::new()),
             };
-        let reduction = Reduction::new(&plan, &self.jobs.executor.context)?;
+        let reduction = Reduction::new(&plan, stage.list_order, &self.jobs.executor.context)?;
         let Some((reduction, state_key)) = reduction.zip(self.derive_state_key(stage, &plan)?)
         else {
             return Ok(None);
@@ -354,7 +361,9 @@ impl GraphRun {
         if inputs.is_empty() || input_bytes < MIN_KEYED_INPUT_BYTES && !is_forced {
             return Ok(None);
         }
-        let Some(consumer) = Consumer::new(&stage.plan, &self.jobs.executor.context)? else {
+        let Some(consumer) =
+            Consumer::new(&stage.plan, stage.list_order, &self.jobs.executor.context)?
+        else {
             return Ok(None);
         };
         let Some(state_key) = self.derive_state_key(stage, &consumer.create_initial_plan())? else {

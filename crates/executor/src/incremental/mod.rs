@@ -17,6 +17,7 @@ mod hash_index;
 mod jobs;
 mod joined_tables;
 mod keyed_rows;
+mod list_order;
 mod outputs;
 mod recurrence;
 mod reduction;

@@ -27,6 +27,7 @@ use shoal_planner::{OperatorExec, PlanRef, RowSource, cast_batch, is_determinist
 use super::create_fallback_error;
 use super::hash_index::KeyHash;
 use super::keyed_rows::{KeyedRows, encode_rows};
+use super::list_order::ListOrder;
 use crate::attempt::reuse::{can_merge_outputs, merge_outputs};
 use crate::batches::measure_batch;
 use crate::memory::create_reservation;
@@ -74,7 +75,11 @@ impl Subtraction {
 
 impl Reduction {
     /// Returns `None` unless the outputs of `plan` can be merged. `context` has the functions.
-    pub(super) fn new(plan: &PlanRef, context: &TaskContext) -> Result<Option<Self>> {
+    pub(super) fn new(
+        plan: &PlanRef,
+        list_order: ListOrder,
+        context: &TaskContext,
+    ) -> Result<Option<Self>> {
         let column_count = plan.schema().fields().len();
         if !can_merge_outputs(plan) || !is_deterministic(plan.children()[0]) {
             return Ok(None);
@@ -89,6 +94,9 @@ impl Reduction {
         for (function, condition) in zip(aggregate.aggr_expr(), aggregate.filter_expr()) {
             let mut rule = choose_subtraction(function, column_count)?;
             match (&mut rule, &function.expressions()[..]) {
+                (Subtraction::List, _) if list_order == ListOrder::Shared => {
+                    rule = Subtraction::Unsupported;
+                }
                 (Subtraction::Sum { count_index }, [argument])
                     if condition.is_some() || argument.nullable(&schema)? =>
                 {

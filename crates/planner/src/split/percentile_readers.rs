@@ -19,7 +19,7 @@ use super::columns::{
     inline_columns, list_columns, list_output_expressions, project_expressions, substitute_columns,
 };
 use crate::PlanRef;
-use crate::analysis::{has_limit, has_volatile_expression};
+use crate::analysis::{has_limit, has_volatile_expression, is_order_independent};
 use crate::operators::{Concat, OperatorExec};
 use crate::skew::Percentile;
 
@@ -110,6 +110,15 @@ impl<'a> PercentileReaders<'a> {
         let is_list_read = (expressions.iter().flat_map(collect_columns))
             .any(|column| calls.iter().any(|it| it.0 == column.index()));
         (!calls.is_empty() && !is_list_read).then_some(Self { operators, plan, calls, expressions })
+    }
+
+    /// Returns whether no result depends on the order of the aggregate's input rows.
+    pub fn is_order_independent(&self) -> bool {
+        let aggregate: &AggregateExec = self.plan.downcast_ref().expect("it is an aggregate");
+        let columns = aggregate.group_expr().num_group_exprs()..;
+        aggregate.aggr_expr().iter().zip(columns).all(|(function, column)| {
+            is_order_independent(function) || self.calls.iter().any(|it| it.0 == column)
+        })
     }
 
     /// Returns the filters and projections over `plan`. `columns` gives each of the aggregate's
