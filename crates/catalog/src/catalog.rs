@@ -1,6 +1,5 @@
 //! Resolves table names, in any number and kind of catalogs.
 
-use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
 use arrow::datatypes::SchemaRef;
@@ -20,7 +19,7 @@ use crate::backend::{
     Backend, ObjectKind, TableState, is_valid_name, open_backend, open_metastore,
 };
 use crate::commit::{CommitRouter, report_missing_catalog};
-use crate::format::{TableFormat, TableSource, derive_column_id};
+use crate::format::{ColumnIds, TableFormat, TableSource};
 use crate::iceberg::{
     ManifestCache, MetadataTable, MetadataTableKind, PinnedSnapshot, TableMetadata,
 };
@@ -383,17 +382,16 @@ impl TableVersions {
         }
     }
 
-    /// Returns the [`Table::list_column_ids`] of the columns that the metadata shows to have or to have
-    /// had `name`.
-    pub fn find_column_ids(&self, name: &str) -> BTreeSet<u64> {
+    /// Returns the columns of the current schema, and of each earlier one that the metadata still has.
+    /// For a Delta table with column mapping, it searches the log.
+    pub async fn list_column_history(&self) -> Result<Vec<ColumnIds>> {
         match &self.format {
-            Format::Iceberg(metadata, _) => {
-                metadata.list_field_ids(name).map(|it| it as u64).collect()
-            }
-            Format::Other(_, current) => {
-                let index = current.get_schema().fields().iter().position(|it| it.name() == name);
-                let current_id = index.map(|it| current.list_column_ids()[it]);
-                current_id.into_iter().chain([derive_column_id(name)]).collect()
+            Format::Iceberg(metadata, _) => Ok(metadata.list_column_history()),
+            Format::Other(source, current) => {
+                let names = current.get_schema().fields().iter().map(|it| it.name().clone());
+                let mut history = Arc::clone(source).list_earlier_columns().await?;
+                history.push(names.zip(current.list_column_ids()).collect());
+                Ok(history)
             }
         }
     }

@@ -13,8 +13,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::scan_plan::ScanPlan;
 
+/// The [`crate::Table::list_column_ids`] of one schema, by name.
+pub type ColumnIds = BTreeMap<String, u64>;
+
 /// Identifies a column by its name in data files.
-pub(crate) fn derive_column_id(physical_name: &str) -> u64 {
+pub fn derive_column_id(physical_name: &str) -> u64 {
     xxh3_64(physical_name.as_bytes())
 }
 
@@ -105,6 +108,11 @@ pub(crate) trait TableSource: Send + Sync {
     }
 
     fn pin_current(self: Arc<Self>) -> Arc<dyn TableFormat>;
+
+    /// Returns the columns of earlier schemas, if a column may have had another name in them.
+    async fn list_earlier_columns(self: Arc<Self>) -> Result<Vec<ColumnIds>> {
+        Ok(Vec::new())
+    }
 
     /// Returns `None` if the format has no history.
     async fn load_version(

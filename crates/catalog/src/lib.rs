@@ -40,6 +40,7 @@ mod table;
 mod tracker;
 mod warehouse;
 
+pub use self::format::{ColumnIds, derive_column_id};
 pub use backend::{ObjectKind, is_valid_name};
 pub use catalog::{Catalog, CatalogObject, FailureReporter, TableVersions};
 pub use commit::{

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::policies::create_table_key;
 use crate::{
     CatalogNames, Error, ErrorKind, Membership, Policies, QueryCountLimit, Result, TablePolicy,
     WorkloadClass, format_table_name, qualify_namespace, split_namespace,
@@ -180,6 +181,19 @@ impl Grants {
     /// Returns `<namespace>.<table>`, in lower case, for each table on which the user has a policy.
     pub fn list_policy_tables(&self) -> impl Iterator<Item = &str> {
         self.0.iter().flat_map(|it| it.policies.list_tables())
+    }
+
+    /// Returns those of [`Self::list_policy_tables`] that name this table.
+    pub fn list_policy_keys(&self, namespace: &str, name: &str) -> Vec<&str> {
+        if self.find_policy(namespace, name).is_none() {
+            return Vec::new();
+        }
+        let key = create_table_key(&format_table_name(namespace, name));
+        let catalog = self.1.get_default_name().filter(|_| split_namespace(namespace).0.is_none());
+        let long_key = catalog.map(|it| create_table_key(&format!("{it}.{key}")));
+        self.list_policy_tables()
+            .filter(|it| *it == key || Some(*it) == long_key.as_deref())
+            .collect()
     }
 
     /// Returns the value of `user_attribute(name)`.
@@ -359,7 +373,8 @@ impl TablePattern {
     /// Matches every table of the default catalog.
     pub const ALL: Self = Self { namespace: None, name: None };
 
-    fn match_all_catalogs() -> Self {
+    /// Matches every table of every catalog.
+    pub fn match_all_catalogs() -> Self {
         Self { namespace: Some("*.*".to_owned()), name: None }
     }
 }

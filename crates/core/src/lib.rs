@@ -32,7 +32,7 @@ pub use heap::{HeapOwner, HeapTag};
 pub use ids::{AttemptId, Fingerprint, NodeId, QueryId};
 pub use limits::{LimitPolicy, QueryLimits};
 pub use phase::{AttemptPhase, PhaseGuard};
-pub use policies::{Policies, TablePolicy};
+pub use policies::{Policies, TablePolicy, is_null_mask};
 pub use profile::{
     AttemptKind, AttemptOutcome, AttemptProfile, QueryProfile, ReadCounts, StageProfile,
 };

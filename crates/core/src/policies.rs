@@ -23,9 +23,18 @@ pub struct TablePolicy {
 impl TablePolicy {
     /// Returns whether the policy only replaces columns with NULL, so that no query reads a hidden value.
     pub fn has_only_null_masks(&self) -> bool {
-        self.row_filters.is_empty()
-            && self.column_masks.values().all(|it| it.trim().eq_ignore_ascii_case(NULL_MASK))
+        self.row_filters.is_empty() && self.column_masks.values().all(|it| is_null_mask(it))
     }
+}
+
+/// Returns whether `mask` is the constant NULL.
+pub fn is_null_mask(mask: &str) -> bool {
+    mask.trim().eq_ignore_ascii_case(NULL_MASK)
+}
+
+/// Returns the key of `table`, in which a slash may end the catalog, as in a grant.
+pub(crate) fn create_table_key(table: &str) -> String {
+    table.to_lowercase().replacen('/', ".", 1)
 }
 
 /// The policies of one user or group.
@@ -42,13 +51,13 @@ pub struct Policies {
 impl Policies {
     /// Restricts `table`, which is `<namespace>.<table>`, to the rows that also meet `condition`.
     pub fn add_row_filter(&mut self, table: &str, condition: &str) {
-        let policy = self.tables.entry(table.to_lowercase()).or_default();
+        let policy = self.tables.entry(create_table_key(table)).or_default();
         policy.row_filters.insert(condition.to_owned());
     }
 
     /// Masks `column` of `table`. One that gets two different masks is NULL.
     pub fn add_column_mask(&mut self, table: &str, column: &str, mask: &str) {
-        let masks = &mut self.tables.entry(table.to_lowercase()).or_default().column_masks;
+        let masks = &mut self.tables.entry(create_table_key(table)).or_default().column_masks;
         let stored = masks.entry(column.to_owned()).or_insert_with(|| mask.to_owned());
         if stored != mask {
             *stored = NULL_MASK.to_owned();
@@ -93,7 +102,7 @@ impl Policies {
     /// directory of its files may be a table too.
     pub fn find_policy(&self, namespace: &str, name: &str) -> Option<&TablePolicy> {
         let full_name =
-            self.has_tables().then(|| format_table_name(namespace, name).to_lowercase())?;
+            self.has_tables().then(|| create_table_key(&format_table_name(namespace, name)))?;
         // A name of two parts is in the default catalog.
         let skipped_count = if split_namespace(namespace).0.is_some() { 2 } else { 1 };
         let ends = Vec::from_iter(full_name.match_indices('.').skip(skipped_count).map(|it| it.0));

@@ -18,8 +18,7 @@ use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use crate::{IDENTITY, Kernel, characters, decimals, fallible, floats, lists};
 
 /// DataFusion's functions that fail for no value.
-const INFALLIBLE_FUNCTIONS: [&str; 16] = [
-    "array_element",
+const INFALLIBLE_FUNCTIONS: [&str; 15] = [
     "array_length",
     "btrim",
     "cardinality",
@@ -50,6 +49,19 @@ const INFALLIBLE_KERNELS: [Kernel; 12] = [
     fallible::TRY,
     floats::NORMALIZE,
     lists::ENCODE_KEY,
+];
+
+const PLAIN_OPERATORS: [Operator; 10] = [
+    Operator::And,
+    Operator::Eq,
+    Operator::Gt,
+    Operator::GtEq,
+    Operator::IsDistinctFrom,
+    Operator::IsNotDistinctFrom,
+    Operator::Lt,
+    Operator::LtEq,
+    Operator::NotEq,
+    Operator::Or,
 ];
 
 /// The node of a logical or physical expression.
@@ -135,6 +147,16 @@ impl<'a> Operation<'a> {
         }
     }
 
+    /// Returns whether it is a comparison, a logical operator or a widening cast, or one of their leaves.
+    fn is_plain(&self) -> bool {
+        match self {
+            Self::Call(_) => false,
+            Self::Binary { operator, .. } => PLAIN_OPERATORS.contains(operator),
+            Self::Infallible => true,
+            Self::Cast { source, target } => !can_cast_fail(source, target),
+        }
+    }
+
     fn can_fail(self) -> bool {
         use Operator::{LikeMatch, RegexMatch, RegexNotMatch};
         match self {
@@ -187,4 +209,25 @@ pub fn can_expr_fail(expr: &Expr, schema: &dyn ExprSchema) -> bool {
 pub fn can_physical_expr_fail(expr: &Arc<dyn PhysicalExpr>, schema: &Schema) -> bool {
     expr.exists(|node| Ok(Operation::from_physical(node, schema).is_none_or(Operation::can_fail)))
         .unwrap_or(true)
+}
+
+/// Returns whether `expr` only compares scalar columns and constants. It calls no function and matches no
+/// pattern, so it alone may be evaluated for a row that a policy hides.
+pub fn is_plain_expr(expr: &Expr, schema: &dyn ExprSchema) -> bool {
+    let is_other = |node: &Expr| {
+        Ok(matches!(node, Expr::TryCast(_))
+            || matches!(node, Expr::Column(_)) && node.get_type(schema)?.is_nested()
+            || !Operation::from_logical(node, schema).is_some_and(|it| it.is_plain()))
+    };
+    matches!(expr.exists(is_other), Ok(false))
+}
+
+/// As [`is_plain_expr`], for a physical expression.
+pub fn is_plain_physical_expr(expr: &Arc<dyn PhysicalExpr>, schema: &Schema) -> bool {
+    let is_other = |node: &Arc<dyn PhysicalExpr>| {
+        Ok(node.is::<TryCastExpr>()
+            || node.is::<Column>() && node.data_type(schema)?.is_nested()
+            || !Operation::from_physical(node, schema).is_some_and(|it| it.is_plain()))
+    };
+    matches!(expr.exists(is_other), Ok(false))
 }

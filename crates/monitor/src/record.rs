@@ -204,7 +204,10 @@ impl QueryRecord {
 
     /// Summarises a statement that has just failed at `node_id`.
     pub(crate) fn from_rejection(rejection: &Rejection<'_>, node_id: NodeId) -> Self {
-        let &Rejection { user, group, application_name, class, sql, elapsed, error } = rejection;
+        let &Rejection { user, group, application_name, class, sql, elapsed, error, grants } =
+            rejection;
+        let required_grants = grants.filter(|_| error.kind != ErrorKind::Busy);
+        let required_grants = required_grants.map(|it| it.to_required().with_policies_of(it));
         let elapsed_micros = elapsed.as_micros() as u64;
         let is_busy = error.kind == ErrorKind::Busy;
         let state = if is_busy { RecordState::Refused } else { RecordState::Rejected };
@@ -214,6 +217,7 @@ impl QueryRecord {
             group: group.cloned(),
             fingerprint: Some(SqlFingerprint::new(sql)),
             error: Some(truncate_error(error)),
+            required_grants: required_grants.unwrap_or_default(),
             ..Self::from_statement(
                 &Statement { user, application_name, class, sql },
                 node_id,

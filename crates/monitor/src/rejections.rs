@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use shoal_core::{Error, ErrorKind, WorkloadClass};
+use shoal_core::{Error, ErrorKind, Grants, WorkloadClass};
 use tokio::time::sleep;
 
 use crate::monitor::Request;
@@ -36,6 +36,8 @@ pub struct Rejection<'a> {
     pub elapsed: Duration,
     /// What the client got.
     pub error: &'a Error,
+    /// The user's rights, if `error` may quote a table's value. A reader of its message needs them all.
+    pub grants: Option<&'a Grants>,
 }
 
 impl Monitor {

@@ -188,6 +188,7 @@ impl TestCluster {
     async fn reject_statement(&self, node_index: usize, kind: ErrorKind) -> Duration {
         let rejection = Rejection {
             user: "maria",
+            grants: None,
             group: None,
             application_name: "",
             class: WorkloadClass::Dashboard,

@@ -318,6 +318,8 @@ impl Node {
         tasks.spawn(result_index.run_replication().map(Ok));
         tasks.spawn(sharing.serve_followers(followers).map(Ok));
         tasks.spawn(store_access.run_checks().map(Ok));
+        let tables = Arc::clone(&service.planner.tables);
+        tasks.spawn(async move { tables.policy_tables.record_configured_tables().map(Ok).await });
         tasks.spawn(memory_guard.map(|()| Err(report_failure("the memory guard panicked"))));
         tasks.spawn(report_cache_turnover(scan.clone(), control.clone()).map(Ok));
         let sampler = ResourceSampler {

@@ -30,6 +30,7 @@ pub(crate) fn split_with_placeholders(plan: PlanRef, options: &SplitOptions) -> 
     // A count or a sample below the filter's own join would include hidden rows.
     if visibility == Some(RowVisibility::BySubquery) {
         (options.join_choice, options.skew_handling) = (JoinChoice::Estimated, SkewHandling::Off);
+        options.has_policy_joins = true;
     }
     // A placeholder's `generation` is an index into this list. Equal scans have equal placeholders.
     let mut split_lists: Vec<Vec<Split>> = Vec::new();

@@ -89,6 +89,9 @@ pub struct SplitOptions {
     pub join_choice: JoinChoice,
     /// Which joins use a join index.
     pub join_indexes: JoinIndexes,
+    /// Whether a join of the plan may drop rows or values that a policy hides. Only a
+    /// [plain](shoal_functions::fallibility::is_plain_expr) expression may then move below a join.
+    pub has_policy_joins: bool,
     /// Whether workers may cache and reuse partial results.
     pub is_fragment_cache_enabled: bool,
     /// See [`Self::for_incremental_run`].
@@ -161,6 +164,7 @@ impl Default for SplitOptions {
         };
         Self {
             join_indexes,
+            has_policy_joins: false,
             is_fragment_cache_enabled: true,
             is_incremental: false,
             forces_join_rewrites: TestSwitch::ForceJoinRewrites.is_enabled(),

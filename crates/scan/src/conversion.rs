@@ -12,6 +12,7 @@ use arrow::datatypes::{
     Field, FieldRef, Fields, Float32Type, Float64Type, Int64Type, TimeUnit,
 };
 use arrow::error::{ArrowError, Result};
+use parquet::errors::ParquetError;
 
 use crate::Constant;
 use crate::int96::convert_to_local_times;
@@ -145,6 +146,20 @@ impl Converter<'_> {
             ))
         })?;
         Ok(scalar.to_array_of_size(row_count)?)
+    }
+}
+
+/// Returns the error for a `cause` of [`Converter::convert_field`]. Those quote the value, which a policy may
+/// hide, and users with different policies share the loading of a column.
+pub(crate) fn report_failed_conversion(field: &Field, cause: &ArrowError) -> ParquetError {
+    let (name, data_type) = (field.name(), field.data_type());
+    match cause {
+        ArrowError::NotYetImplemented(_) => ParquetError::NYI(format!(
+            "an integer of column \"{name}\" has no exact value as a double, which it is in other files"
+        )),
+        _ => ParquetError::General(format!(
+            "a stored, partition or default value of column \"{name}\" is not valid for type {data_type}"
+        )),
     }
 }
 

@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray};
-use arrow::error::ArrowError;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowSelector};
@@ -15,7 +14,7 @@ use shoal_vector::{CodedVector, Codes, PackedVector, Selection, Values, Vector};
 use tokio::sync::Notify;
 
 use crate::cache::{CachedVectors, ColumnCollector};
-use crate::conversion::Converter;
+use crate::conversion::{Converter, report_failed_conversion};
 use crate::deletes::LiveRows;
 use crate::derived::DerivedColumns;
 use crate::direct::{DirectReader, open_direct_reader};
@@ -372,10 +371,7 @@ impl RowGroupDecoder {
                     array_reader.as_mut().map(|it| read_array(it, row_count)).transpose()?;
                 let ProjectedColumn { field, source, .. } = column;
                 let array = converter.convert_field(field, source, decoded.as_slice(), row_count);
-                Vector::from_array(&array.map_err(|error| match error {
-                    ArrowError::NotYetImplemented(feature) => ParquetError::NYI(feature),
-                    error => error.into(),
-                })?)
+                Vector::from_array(&array.map_err(|it| report_failed_conversion(field, &it))?)
             }
         };
 

@@ -65,7 +65,7 @@ pub enum RowVisibility {
     All,
     /// By expressions on each row, or by the join of another table's policy.
     ByExpression,
-    /// By a row filter with a subquery, whose join receives hidden rows.
+    /// By a row filter or a mask with a subquery, whose join receives hidden rows.
     BySubquery,
 }
 

@@ -26,6 +26,10 @@ const CACHED_LOGIN_COUNT: usize = 4096;
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONNECTIONS: usize = 32;
 const GROUP_NAME_ATTRIBUTE: &str = "cn";
+const REFERRAL_CODE: u32 = 10;
+/// The result codes of a bind that say nothing of the password: `operationsError`, `timeLimitExceeded`,
+/// `adminLimitExceeded`, `busy`, `unavailable` and `other`.
+const SERVER_FAILURE_CODES: [u32; 6] = [1, 3, 11, 51, 52, 80];
 
 /// The table `[ldap]` of the configuration. It holds a secret, and so has no `Debug`.
 pub struct LdapOptions {
@@ -124,7 +128,7 @@ impl Directory {
         name: &str,
         password: Option<&str>,
     ) -> Result<Option<String>, LdapError> {
-        let LdapOptions { url, service_account, user_base_dn, user_attribute, .. } = &self.options;
+        let LdapOptions { url, service_account, user_attribute, .. } = &self.options;
         let _permit = self.connections.acquire().await;
         let (connection, mut ldap) =
             LdapConnAsync::with_settings(self.settings.clone(), url).await?;
@@ -133,18 +137,32 @@ impl Directory {
             ldap.simple_bind(dn, password).await?.success()?;
         }
         let attributes = self.users.options.attributes.iter().chain([user_attribute]).collect_vec();
-        let filter = format!("({user_attribute}={})", ldap_escape(name));
-        let entries = search_subtree(&mut ldap, user_base_dn, &filter, &attributes).await?;
-        let Ok(entry) = entries.into_iter().exactly_one() else { return Ok(None) };
-        // The directory matches a name in any case, and one user must not have several.
-        let Some(subject) = get_values(&entry, user_attribute).iter().min() else {
+        let Some(entry) = self.find_entry(&mut ldap, name, &attributes).await? else {
             return Ok(None);
         };
-        let groups = self.list_groups(&mut ldap, &entry.dn, subject).await?;
-        if let Some(password) = password
-            && ldap.simple_bind(&entry.dn, password).await?.success().is_err()
-        {
-            return Ok(None);
+        // The directory matches a name in any case, and an entry may have several, some shared with other
+        // entries. One user must have one name, which is no other user's.
+        let names = get_values(&entry, user_attribute).iter().sorted().collect_vec();
+        let mut subject = names.first().filter(|_| names.len() == 1);
+        for name in &names {
+            if subject.is_none()
+                && self
+                    .find_entry(&mut ldap, name, &[user_attribute])
+                    .await?
+                    .is_some_and(|it| it.dn == entry.dn)
+            {
+                subject = Some(name);
+            }
+        }
+        let Some(subject) = subject else { return Ok(None) };
+        let groups = self.list_groups(&mut ldap, &entry.dn, &names).await?;
+        if let Some(password) = password {
+            let result = ldap.simple_bind(&entry.dn, password).await?;
+            if SERVER_FAILURE_CODES.contains(&result.rc) {
+                return Err(LdapError::LdapResult { result });
+            } else if result.success().is_err() {
+                return Ok(None);
+            }
         }
         Ok(self.users.format_name(
             subject,
@@ -153,17 +171,32 @@ impl Directory {
         ))
     }
 
+    /// Returns `None` unless exactly one user has `name`.
+    async fn find_entry(
+        &self,
+        ldap: &mut Ldap,
+        name: &str,
+        attributes: &[&String],
+    ) -> Result<Option<SearchEntry>, LdapError> {
+        let filter = format!("({}={})", self.options.user_attribute, ldap_escape(name));
+        let entries = search_subtree(ldap, &self.options.user_base_dn, &filter, attributes).await?;
+        Ok(entries.into_iter().exactly_one().ok())
+    }
+
+    /// A group may list the user by any of `user_names`.
     async fn list_groups(
         &self,
         ldap: &mut Ldap,
         dn: &str,
-        user: &str,
+        user_names: &[&String],
     ) -> Result<Vec<String>, LdapError> {
         let LdapOptions { group_base_dn, group_filter, .. } = &self.options;
         let format_term =
             |group: &String| format!("({GROUP_NAME_ATTRIBUTE}={})", ldap_escape(group));
         let names = self.users.options.groups.iter().map(format_term).join("");
-        let filter = format!("(&{}(|{names}))", format_group_filter(group_filter, dn, user));
+        let memberships =
+            user_names.iter().map(|it| format_group_filter(group_filter, dn, it)).join("");
+        let filter = format!("(&(|{memberships})(|{names}))");
         let entries = search_subtree(ldap, group_base_dn, &filter, &[GROUP_NAME_ATTRIBUTE]).await?;
         Ok(entries.iter().flat_map(|it| get_values(it, GROUP_NAME_ATTRIBUTE)).cloned().collect())
     }
@@ -176,7 +209,17 @@ async fn search_subtree(
     filter: &str,
     attributes: &[impl AsRef<str> + Send + Sync],
 ) -> Result<Vec<SearchEntry>, LdapError> {
-    let (entries, _) = ldap.search(base_dn, Scope::Subtree, filter, attributes).await?.success()?;
+    let (entries, mut result) =
+        ldap.search(base_dn, Scope::Subtree, filter, attributes).await?.success()?;
+    // A search that continues at another server has the result code of a success (RFC 4511, 4.5.3).
+    if !result.refs.is_empty() {
+        result.rc = REFERRAL_CODE;
+        result.text = format!(
+            "a part of {base_dn:?} is at {}, which is not searched; choose a base DN without it",
+            result.refs.join(", ")
+        );
+        return Err(LdapError::LdapResult { result });
+    }
     Ok(entries.into_iter().map(SearchEntry::construct).collect())
 }
 

@@ -10,7 +10,8 @@ use aws_lc_rs::constant_time::verify_slices_are_equal;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use shoal_core::{
-    CatalogNames, Error, ErrorKind, Grants, Result, WorkloadClass, join_user_names, split_user_name,
+    CatalogNames, Error, ErrorKind, Grants, Policies, Result, WorkloadClass, join_user_names,
+    split_user_name,
 };
 use shoal_sql::Session;
 
@@ -40,7 +41,8 @@ pub struct Users {
     token_users: HashMap<Tag, String>,
     provider: Option<Provider>,
     directory: Option<Directory>,
-    has_policies: bool,
+    /// A user who has the row filters and the masks of all users and groups.
+    all_policies: Grants,
     catalogs: Arc<CatalogNames>,
 }
 
@@ -116,7 +118,7 @@ impl Users {
             token_users: HashMap::new(),
             provider: None,
             directory: None,
-            has_policies: false,
+            all_policies: Grants::default(),
             catalogs: Arc::default(),
         }
     }
@@ -171,13 +173,19 @@ impl Users {
         }
     }
 
-    /// Notes that some user or group has a row filter or a mask.
-    pub fn record_policy(&mut self) {
-        self.has_policies = true;
+    /// Sets the union of the row filters and the masks of all users and groups.
+    pub fn set_all_policies(&mut self, policies: Policies) {
+        self.all_policies =
+            Grants::new("", Vec::new(), WorkloadClass::Analyst).with_policies(policies);
+    }
+
+    /// Returns grants that have the policies of [`Self::set_all_policies`], and no table.
+    pub fn get_all_policies(&self) -> Grants {
+        self.all_policies.clone()
     }
 
     pub(crate) fn has_policies(&self) -> bool {
-        self.has_policies
+        self.all_policies.list_policy_tables().next().is_some()
     }
 
     pub(crate) fn get_provider(&self) -> Option<&Provider> {
@@ -227,15 +235,29 @@ impl Users {
     /// Returns the name under which the authenticated `user` runs queries if it asks to be `target`.
     /// The error is the same whether or not `target` exists.
     pub(crate) async fn select_user(&self, user: String, target: Option<String>) -> Result<String> {
-        let Some(target) = target.filter(|it| !self.is_name_of(it, &user)) else { return Ok(user) };
+        let Some(target) = target.filter(|it| *it != user) else { return Ok(user) };
         let can_impersonate =
             self.find_rights(&user).is_some_and(|it| !it.impersonated_groups.is_empty());
         let resolved = match &self.directory {
             _ if self.is_empty() => return Ok(target),
             _ if self.accounts.contains_key(&target) => Some(target.clone()),
-            Some(directory) if can_impersonate => directory.find_user(&target, None).await?,
+            Some(directory) if can_impersonate && target != OIDC_USER => {
+                directory.find_user(&target, None).await?
+            }
+            // An entry may have further names.
+            Some(directory)
+                if directory.users.parse_name(&user).is_some()
+                    && !self.is_name_of(&target, &user) =>
+            {
+                directory.find_user(&target, None).await?
+            }
             _ => None,
         };
+        // An impersonator who names another user must not keep their own rights, whatever their own name is.
+        let is_other_user = can_impersonate && resolved.as_ref().is_some_and(|it| *it != user);
+        if !is_other_user && (resolved.as_ref() == Some(&user) || self.is_name_of(&target, &user)) {
+            return Ok(user);
+        }
         let name = resolved.map(|it| join_user_names(&user, &it));
         name.filter(|it| self.find_rights(it).is_some()).ok_or_else(|| {
             let message = format!("user {user:?} cannot impersonate user {target:?}");
@@ -246,9 +268,7 @@ impl Users {
     /// Returns whether a client that is authenticated as `user` means itself by `name`.
     fn is_name_of(&self, name: &str, user: &str) -> bool {
         let identity = self.list_external_users().find_map(|it| it.parse_name(user));
-        name == user
-            || identity
-                .is_some_and(|it| name.eq_ignore_ascii_case(&it.subject) || name == OIDC_USER)
+        identity.is_some_and(|it| name.eq_ignore_ascii_case(&it.subject) || name == OIDC_USER)
     }
 
     fn list_external_users(&self) -> impl Iterator<Item = &ExternalUsers> {
@@ -285,12 +305,12 @@ impl Users {
 
     /// Sets the catalogs that grants and sessions may name.
     pub fn with_catalogs(self, catalogs: Arc<CatalogNames>) -> Self {
-        Self { catalogs, ..self }
+        Self { all_policies: self.all_policies.with_catalogs(catalogs.clone()), catalogs, ..self }
     }
 
     /// Makes each user who is also in `previous` the same account, whose sessions continue.
     pub fn with_accounts_of(mut self, previous: &Self) -> Self {
-        self.catalogs = previous.catalogs.clone();
+        self = self.with_catalogs(previous.catalogs.clone());
         for (name, account) in &mut self.accounts {
             account.id = previous.get_account_id(name).unwrap_or(account.id);
         }

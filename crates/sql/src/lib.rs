@@ -31,8 +31,7 @@ pub use parse::{
 pub use parse::{CopyFormat, CopyOptions, CursorCommand, Query, Reattach, Statement};
 pub use parse::{MAX_NESTING_DEPTH, MAX_SQL_BYTES, parse, parse_in_dialect, visit_statements};
 pub use parse::{
-    check_policy_expression, may_filter_have_subquery, may_policy_read_column,
-    substitute_parameters,
+    check_policy_expression, may_have_subquery, may_policy_read_column, substitute_parameters,
 };
 pub use pinning::resolve_policy_sources;
 pub use planner::{Description, JSONB_PARAMETER_TYPE, PlannedQuery, SqlPlanner};

@@ -196,12 +196,14 @@ impl Pinner<'_> {
             let Relation::Table(provider) = relation else {
                 return Err(Error::new(ErrorKind::Unsupported, "a view cannot have one"));
             };
-            let (query, mut sources) = self.pin_policy_query(table, policy).await?;
+            let mut policy = policy.clone();
+            policy.column_masks.retain(|column, _| !self.resolver.is_mask_obsolete(table, column));
+            let (query, mut sources) = self.pin_policy_query(table, &policy).await?;
             let reference = TableReference::bare(table.name.as_str());
             sources.tables.insert(reference.clone(), Arc::clone(provider));
             sources.table_names.insert(reference, table.clone());
-            let masked_columns = policy.column_masks.keys().cloned().collect();
-            Ok(PinnedPolicy { table: table.clone(), query, masked_columns, sources })
+            let column_masks = policy.column_masks;
+            Ok(PinnedPolicy { table: table.clone(), query, column_masks, sources })
         })
     }
 

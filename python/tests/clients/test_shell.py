@@ -97,6 +97,11 @@ def test_formats_keep_every_digit_and_distinguish_null(run_shell):
     assert document["rows"] == [[9007199254740993, "a,b\x1b", None]]
 
 
+def test_error_escapes_the_control_characters_of_a_value(run_shell):
+    message = run_shell("-c", "SELECT ('a' || chr(27))::int").stderr
+    assert r"a\u{1b}" in message and "\x1b" not in message
+
+
 def test_script_carries_settings_and_splits_outside_strings(run_shell):
     script = """
         SET TIME ZONE 'Asia/Tokyo'; -- a comment;

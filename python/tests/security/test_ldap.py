@@ -31,7 +31,7 @@ def nodes(binary_directory, tmp_path) -> Iterator[LocalNodes]:
         yield nodes
 
 
-def start_node(nodes: LocalNodes, url: str, certificate) -> dict:
+def start_node(nodes: LocalNodes, url: str, certificate, extra_keys: str = "") -> dict:
     nodes.config_path.write_text(f"""
         users.root = {{ password = "{PASSWORD}", admin = true }}
         users.superset = {{ password = "{PASSWORD}", tables = [], impersonate = ["portal"] }}
@@ -48,7 +48,8 @@ def start_node(nodes: LocalNodes, url: str, certificate) -> dict:
         user_base_dn = "ou=people,{SUFFIX}"
         group_base_dn = "ou=groups,{SUFFIX}"
         groups = ["portal", "staff"]
-        attributes = ["departmentnumber"]""")
+        attributes = ["departmentnumber"]
+        {extra_keys}""")
     return nodes.start_node()
 
 
@@ -105,3 +106,33 @@ def test_member_of_a_granted_group_is_impersonated(nodes, server):
     # The lookup without a password must not count as a login.
     assert log_in(node, "ann", "").status_code == 401
     assert query_all_protocols(node, SQL, "bob", "bob-secret", "ann") == {None}
+
+
+def test_search_that_continues_at_another_server_refuses_the_login(
+    nodes, binary_directory, tmp_path_factory
+):
+    partners = f"ou=partners,ou=groups,{SUFFIX}"
+    referral = f"dn: {partners}\nobjectClass: referral\nobjectClass: extensibleObject\n"
+    entries = f"{ENTRIES}\n{referral}ref: ldap://partners.invalid/{partners}\n"
+    with run_openldap(binary_directory.parent, tmp_path_factory.mktemp("ldap"), entries) as server:
+        node = start_node(nodes, server["ldaps"], server["certificate"])
+        assert log_in(node, "bob", "bob-secret").status_code == 503
+
+
+def test_user_with_several_names_has_an_unshared_one_and_the_groups_of_all(
+    nodes, binary_directory, tmp_path_factory
+):
+    entries = ENTRIES
+    for name, aliases in {"ann": ["accounts"], "bob": ["accounts", "b.smith"]}.items():
+        values = "".join(f"uid: {it}\n" for it in [name, *aliases])
+        entries = entries.replace(f"sn: {name}\n", f"sn: {name}\n{values}")
+    entries = entries.replace(
+        f"cn=Portal,ou=groups,{SUFFIX}\n", f"cn=Portal,ou=groups,{SUFFIX}\nou: bob\n"
+    )
+    with run_openldap(binary_directory.parent, tmp_path_factory.mktemp("ldap"), entries) as server:
+        group_filter = 'group_filter = "(|(member={dn})(ou={user}))"'
+        node = start_node(nodes, server["ldaps"], server["certificate"], group_filter)
+        sql = "SELECT split_part(current_user, ';', 1)"
+        assert query_all_protocols(node, sql, "ann", "ann-secret") == {"ldap:ann"}
+        assert query_all_protocols(node, sql, "bob", "bob-secret") == {"ldap:b.smith"}
+        assert query_all_protocols(node, SQL, "bob", "bob-secret") == {"40"}

@@ -29,7 +29,7 @@ FIRST_ROW_FILTERS = [
     "salary::numeric(6, 2) < 500",
     "bonus::numeric(3, 2) < 5",
     "bonus / (2 - tenant) > 1",
-    "bonus < (SELECT id + 1 FROM members WHERE id = tenant)",
+    "bonus < (SELECT id + 1 FROM members WHERE id = staff.tenant)",
     "chr(salary::int) = 'e'",
     "salary * 9223372036854775 > 0",
     "1 / (tenant - 2) < 0",
@@ -52,18 +52,18 @@ FIRST_ROW_FILTERS = [
     "(tenant, code::int) IN (SELECT id, id FROM members)",
     "code::int NOT IN (SELECT id FROM members WHERE id > 1)",
     "EXISTS (SELECT FROM members WHERE id = staff.code::int)",
-    "tenant = (SELECT id FROM members WHERE id = tenant)",
+    "tenant = (SELECT id FROM members WHERE id = staff.tenant)",
     "tenant = (SELECT code::int FROM members WHERE id::smallint = 1)",
-    "tenant = coalesce((SELECT id FROM members WHERE id = tenant), tenant)",
+    "tenant = coalesce((SELECT id FROM members WHERE id = staff.tenant), tenant)",
     "tenant < (SELECT max(id) FROM members WHERE id < 1 + 2)",
     "tenant = 1 OR tenant = (SELECT id FROM members)",
-    "NOT EXISTS (SELECT FROM members WHERE id = tenant AND TRY_CAST(code AS int) = 2)",
+    "NOT EXISTS (SELECT FROM members m WHERE id = staff.tenant AND TRY_CAST(m.code AS int) = 2)",
 ]
 # NULL in place of the error would show the second row.
 REFUSED_FILTERS = [
     "NOT EXISTS (SELECT FROM members WHERE id = staff.code::int)",
-    "tenant NOT IN (SELECT id FROM members WHERE code::int = 1)",
-    "tenant > ALL (SELECT id FROM members WHERE code::int = 1)",
+    "tenant NOT IN (SELECT id FROM members WHERE members.code::int = 1)",
+    "tenant > ALL (SELECT id FROM members WHERE members.code::int = 1)",
     "(code::int IN (SELECT id FROM members)) IS NOT TRUE",
     "tenant > (SELECT count(code::int) - 1 FROM members)",
     "tenant = coalesce((SELECT code::int FROM staff s WHERE s.tenant = staff.tenant), tenant)",
@@ -117,7 +117,7 @@ def test_filter_whose_failure_could_show_a_row_is_refused(nodes, row_filter):
     [
         "length(chr(salary::int))",
         "(SELECT code::int FROM staff s WHERE s.tenant = staff.tenant)",
-        "(SELECT id FROM members WHERE id = tenant)",
+        "(SELECT id FROM members WHERE id = staff.tenant)",
     ],
 )
 def test_mask_that_fails_on_a_row_is_null(nodes, mask):

@@ -12,7 +12,7 @@ import pytest
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.types import LongType
 
-from support.local_nodes import LocalNodes, run_query
+from support.local_nodes import LocalNodes, connect_postgres, run_query
 
 ROWS = pa.table({"tenant": [1, 2], "salary": [101, 987654321]})
 TENANT_FILTER = 'row_filters."hr.staff" = "tenant = 1"'
@@ -121,7 +121,7 @@ def iceberg_table(nodes):
     url = f"sqlite:///{nodes.directory}/sqlite"
     catalog = SqlCatalog("main", uri=url, warehouse=nodes.catalog_url)
     nodes.catalog_url = url
-    catalog.create_namespace("hr")
+    catalog.create_namespace("hr", {"location": f"{nodes.root_url}/warehouse/hr"})
     table = catalog.create_table("hr.staff", ROWS.schema)
     table.append(ROWS)
     return table
@@ -228,3 +228,64 @@ def test_delta_time_travel_is_denied_if_a_filter_reads_a_replaced_column(nodes):
     node = nodes.start_node()
     assert run_query(node, "SELECT * FROM hr.staff FOR VERSION AS OF 1", "maria") == []
     assert_denied(node, "SELECT * FROM hr.staff FOR VERSION AS OF 0", "was another in this version")
+
+
+def test_delta_column_that_was_replaced_before_any_read_is_denied(nodes):
+    directory = write_table(nodes, "staff", "delta", "col-2")
+    physical_names = {"tenant": "tenant", "old_salary": "col-2", "salary": "col-3"}
+    for version in range(1, 9):
+        actions = [create_delta_metadata("staff", physical_names)] if version == 3 else []
+        write_delta_commit(directory, version, {"commitInfo": {}}, *actions)
+    nodes.write_users(maria=SALARY_MASK)
+    assert_denied(nodes.start_node(), "TABLE hr.staff", 'unmasked column "old_salary"')
+
+
+def test_mask_of_a_dropped_column_allows_the_present_and_hides_the_past(nodes, iceberg_table):
+    snapshot_id = iceberg_table.current_snapshot().snapshot_id
+    iceberg_table.update_schema().delete_column("salary").commit()
+    nodes.write_users(maria='tables = ["*"], column_masks."hr.staff.salary" = "salary % 10"')
+    node = nodes.start_node()
+    assert run_query(node, "TABLE hr.staff", "maria") == [(1,), (2,)]
+    sql = f"SELECT * FROM hr.staff FOR VERSION AS OF {snapshot_id}"
+    assert run_query(node, sql, "maria") == [(1, 1), (2, 1)]
+    # A rebuild that renames a column drops it and adds another.
+    iceberg_table.update_schema().add_column("pay", LongType()).commit()
+    assert_denied(node, "TABLE hr.staff", "salary")
+
+
+def test_table_that_no_filtered_user_has_read_is_protected_after_a_swap(nodes, iceberg_table):
+    grants = 'tables = ["hr.*"], write_tables = ["hr.*"]'
+    nodes.write_users(root=grants)
+    node = nodes.start_node("--allow-writes")
+    nodes.write_users(root=grants, maria=f"{grants}, {TENANT_FILTER}")
+    with connect_postgres(node, "root") as connection:
+        connection.execute("ALTER TABLE hr.staff RENAME TO backup")
+        connection.execute("CREATE TABLE hr.staff (tenant bigint)")
+    for sql in [
+        "TABLE hr.backup",
+        "INSERT INTO hr.backup VALUES (1, 1)",
+        "TRUNCATE hr.backup",
+        "DROP TABLE hr.backup",
+        "ALTER TABLE hr.backup RENAME TO other",
+        "CREATE OR REPLACE TABLE hr.backup (tenant bigint)",
+    ]:
+        assert_denied(node, sql, "is or was a name")
+
+
+def test_view_of_a_policy_cannot_be_written_in_a_second_catalog(nodes, iceberg_table):
+    url, nodes.catalog_url = nodes.catalog_url, f"lake={nodes.catalog_url}"
+    grants = 'tables = ["*.*.*"], write_tables = ["*.*.*"]'
+    row_filter = 'row_filters."hr.staff" = "tenant IN (SELECT id FROM members)"'
+    nodes.write_users(root=grants, maria=f"{grants}, {row_filter}")
+    node = nodes.start_node("--allow-writes", f"--catalog=second={url}")
+    with connect_postgres(node, "root") as connection:
+        connection.execute("CREATE VIEW hr.members AS SELECT 1 AS id")
+    assert_denied(node, "CREATE OR REPLACE VIEW second.hr.members AS SELECT 2 AS id", "reads")
+
+
+@pytest.mark.parametrize("grants", ['tables = ["second/hr.staff"]', "admin = true"])
+def test_policy_applies_in_a_named_catalog_whose_name_ends_with_a_slash(nodes, grants):
+    write_table(nodes, "staff", "parquet")
+    nodes.write_users(maria=f'{grants}, row_filters."second/hr.staff" = "tenant = 1"')
+    node = nodes.start_node(f"--catalog=second={nodes.catalog_url}")
+    assert run_query(node, "TABLE second.hr.staff", "maria") == [(1, 101)]

@@ -12,10 +12,11 @@ use shoal_scan::DamagedFiles;
 use shoal_storage::Storage;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::column_history::list_column_history;
 use super::engine::{KERNEL_ROOT, LogEngine};
 use super::log::{format_version, has_log, list_log, parse_version};
 use super::snapshot::DeltaSnapshot;
-use crate::format::{TableFormat, TableSource};
+use crate::format::{ColumnIds, TableFormat, TableSource};
 use crate::iceberg::ManifestCache;
 use crate::memory::{MemoryCache, MemorySize, TableCache, create_cache};
 use crate::run_decoder;
@@ -216,6 +217,15 @@ impl TableSource for DeltaTable {
 
     fn pin_current(self: Arc<Self>) -> Arc<dyn TableFormat> {
         self.current.clone()
+    }
+
+    async fn list_earlier_columns(self: Arc<Self>) -> Result<Vec<ColumnIds>> {
+        let storage = self.shared.storage.clone();
+        let engine = LogEngine::new(storage.clone(), &self.url, None);
+        run_decoder(storage.get_runtime(), move || {
+            list_column_history(&engine, &self.current.kernel)
+        })
+        .await
     }
 
     async fn load_version(

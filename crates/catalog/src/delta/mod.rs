@@ -5,6 +5,7 @@
 //! changes. A `snapshot` plans scans on that index, and the scanner reads the files and deletion vectors.
 
 mod actions;
+mod column_history;
 mod engine;
 mod index;
 mod loader;

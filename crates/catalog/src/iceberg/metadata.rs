@@ -21,6 +21,7 @@ use super::name_mapping::find_mapping_conflict;
 use super::partition::{PartitionField, PartitionSpec};
 use super::schema::{ColumnTypes, IcebergSchema, TableSchema, convert_schemas};
 use super::summary::SnapshotSummary;
+use crate::ColumnIds;
 use crate::pruning::Dimension;
 use crate::{create_corrupt_error, create_unsupported_error};
 
@@ -224,10 +225,13 @@ impl TableMetadata {
         Self { table_id, table_name: Some(name), ..self }
     }
 
-    /// Returns the field ID of the column `name` in each schema that has one.
-    pub(crate) fn list_field_ids(&self, name: &str) -> impl Iterator<Item = i32> {
-        let fields = self.schemas.values().flat_map(|it| it.query_schema.fields());
-        fields.filter(move |it| it.name() == name).filter_map(|it| get_field_id(it))
+    /// Returns the columns of each schema.
+    pub(crate) fn list_column_history(&self) -> Vec<ColumnIds> {
+        let get_entry =
+            |field: &FieldRef| Some((field.name().clone(), get_field_id(field)? as u64));
+        let list_columns =
+            |it: &TableSchema| it.query_schema.fields().iter().filter_map(get_entry).collect();
+        self.schemas.values().map(list_columns).collect()
     }
 
     /// Returns the `last-updated-ms` of each earlier version in the metadata log.

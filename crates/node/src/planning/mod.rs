@@ -80,7 +80,9 @@ impl QueryPlanner {
         saved_relations: SavedRelations,
     ) -> Self {
         let view_bindings = ViewBindings::new(saved_relations.ledger.clone());
-        let policy_tables = PolicyTables::new(catalog.clone(), saved_relations.ledger.clone());
+        let users = saved_relations.owners.get_users();
+        let policy_tables =
+            PolicyTables::new(catalog.clone(), saved_relations.ledger.clone(), users);
         let tables = Arc::new(Tables {
             catalog,
             scan,

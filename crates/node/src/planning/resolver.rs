@@ -1,6 +1,6 @@
 //! Resolves the names in one query, under its user's grants.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -25,7 +25,9 @@ use shoal_writer::RowSource;
 use tokio::sync::OnceCell;
 
 use crate::planning::metadata::Tables;
-use crate::planning::policy_tables::{check_replaced_columns, derive_row_visibility};
+use crate::planning::policy_tables::{
+    check_replaced_columns, derive_row_visibility, may_be_same_object,
+};
 use crate::planning::predictions::Predictions;
 use crate::planning::staged_writes::find_staged_table;
 
@@ -51,6 +53,8 @@ pub(crate) struct SnapshotRecorder<'a> {
     pub(crate) names: Mutex<BTreeSet<ObjectName>>,
     /// The names that scans give the tables that have a policy, and those that a policy reads.
     pub(crate) policy_sources: Mutex<BTreeSet<String>>,
+    /// The masks of each table whose columns it no longer has, or does not have yet.
+    obsolete_masks: Mutex<HashMap<TableName, Arc<[String]>>>,
     /// The virtual tables that the query reads, each of which is read once, in all views.
     pub(crate) virtual_tables: Mutex<BTreeMap<ObjectName, Arc<dyn TableProvider>>>,
     /// For each temporary object or saved result that the query reads, the queries that computed it.
@@ -77,6 +81,7 @@ impl<'a> SnapshotRecorder<'a> {
             changed_snapshots: Mutex::default(),
             names,
             policy_sources: Mutex::default(),
+            obsolete_masks: Mutex::default(),
             virtual_tables,
             row_sources: Mutex::default(),
         }
@@ -94,7 +99,7 @@ impl<'a> SnapshotRecorder<'a> {
     }
 
     /// Returns whether the query has looked up this name in any case, whether or not it exists, or its
-    /// table under another name.
+    /// table or view under another name.
     pub(crate) async fn has_looked_up(&self, namespace: &str, name: &str) -> Result<bool> {
         let fold_case =
             |namespace: &str, name: &str| (namespace.to_lowercase(), name.to_lowercase());
@@ -106,17 +111,13 @@ impl<'a> SnapshotRecorder<'a> {
         {
             return Ok(true);
         }
-        let find_uuid_hash = |object: &CatalogObject| match object {
-            CatalogObject::Table(table) => table.find_uuid_hash(),
-            CatalogObject::View(_) => None,
-        };
-        let uuid_hashes =
-            Vec::from_iter(self.lookups.lock().values().filter_map(|it| find_uuid_hash(it.get()?)));
-        if uuid_hashes.is_empty() {
+        let objects =
+            Vec::from_iter(self.lookups.lock().values().filter_map(|it| it.get().cloned()));
+        if objects.is_empty() {
             return Ok(false);
         }
         match self.tables.catalog.inspect_object(namespace, name).await {
-            Ok(object) => Ok(find_uuid_hash(&object).is_some_and(|it| uuid_hashes.contains(&it))),
+            Ok(object) => Ok(objects.iter().any(|it| may_be_same_object(it, &object))),
             Err(Error { kind: ErrorKind::UndefinedTable, .. }) => Ok(false),
             Err(error) => Err(error),
         }
@@ -126,6 +127,7 @@ impl<'a> SnapshotRecorder<'a> {
         let (grants, key) = (self.session.get_grants(), (namespace.to_owned(), name.to_owned()));
         grants.check_table(namespace, name)?;
         let object = self.pin_without_grant(namespace, name).await?;
+        self.tables.policy_tables.record_table(&key, &object).await?;
         self.tables.policy_tables.check_read(grants, &key, &object).await?;
         self.names.lock().insert(key);
         Ok(object)
@@ -193,7 +195,9 @@ impl<'a> SnapshotRecorder<'a> {
                     (&object, &relation)
                 && let Some(table) = table.downcast_ref()
             {
-                self.tables.policy_tables.check_masks(name, policy, versions, table).await?;
+                let masks =
+                    self.tables.policy_tables.check_masks(name, policy, versions, table).await?;
+                self.obsolete_masks.lock().insert(name.clone(), masks);
                 check_replaced_columns(name, policy, versions, table).await?;
             }
             return Ok(relation);
@@ -236,7 +240,10 @@ impl<'a> SnapshotRecorder<'a> {
             }
             // If a query reads several versions of a table, its status shows the current one.
             let mut snapshots = self.snapshots.lock();
-            if name.version == TableVersion::Current || !snapshots.contains_key(&name.to_string()) {
+            let is_shown =
+                name.version == TableVersion::Current || !snapshots.contains_key(&name.to_string());
+            // It must not name a table that only a policy reads.
+            if is_shown && self.session.get_grants().can_read_table(&name.namespace, &name.name) {
                 snapshots.insert(name.to_string(), snapshot_id.to_string());
             }
         }
@@ -321,6 +328,10 @@ impl TableResolver for SnapshotRecorder<'_> {
             }
         };
         self.tables.view_bindings.get_or_create_binding(version_hash, Box::pin(create)).await
+    }
+
+    fn is_mask_obsolete(&self, table: &TableName, column: &str) -> bool {
+        self.obsolete_masks.lock().get(table).is_some_and(|it| it.iter().any(|it| it == column))
     }
 
     fn is_hidden(&self, name: &TableName) -> bool {

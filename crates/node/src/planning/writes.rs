@@ -134,6 +134,8 @@ impl QueryPlanner {
         let resolve_sources = |table| resolve_policy_sources(session, table, &sources);
         let outcomes = join_all(policy_tables.iter().map(resolve_sources)).await;
         for (namespace, name) in Vec::from_iter(prepared.list_changed_names()) {
+            let key = (namespace.clone(), name.clone());
+            self.tables.policy_tables.check_write(session.get_grants(), &key).await?;
             if !sources.has_looked_up(namespace, name).await? {
                 continue;
             }

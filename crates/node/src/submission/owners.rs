@@ -31,6 +31,10 @@ impl QueryOwners {
         }
     }
 
+    pub(crate) fn get_users(&self) -> Arc<ArcSwap<Users>> {
+        Arc::clone(&self.users)
+    }
+
     pub(crate) fn get_grants(&self, user: &str) -> Grants {
         self.users.load().get_grants(user)
     }

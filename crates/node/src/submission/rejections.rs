@@ -137,8 +137,16 @@ impl RejectionRecorder {
         let (class, ref application_name) = origin
             .map_or((WorkloadClass::Analyst, String::new()), |(class, name, _)| (class, name));
         let sql = &format!("SELECT * FROM query_result('{query_id}')");
-        let rejection =
-            Rejection { user, group: None, application_name, class, sql, elapsed, error };
+        let rejection = Rejection {
+            user,
+            group: None,
+            application_name,
+            class,
+            sql,
+            elapsed,
+            error,
+            grants: None,
+        };
         self.monitor.record_rejection(&rejection, None).await;
     }
 }
@@ -214,6 +222,7 @@ fn create_rejection<'a>(
         sql,
         elapsed: trace.map_or(Duration::ZERO, |trace| trace.get_arrival_time().elapsed()),
         error,
+        grants: Some(session.get_grants()),
     }
 }
 

@@ -13,7 +13,7 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, Physic
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use itertools::Itertools;
-use shoal_functions::fallibility::can_physical_expr_fail;
+use shoal_functions::fallibility::{can_physical_expr_fail, is_plain_physical_expr};
 
 use super::Splitter;
 use super::columns::{
@@ -218,6 +218,9 @@ impl Splitter<'_> {
         // The arguments are now also evaluated for the rows that a join drops.
         if reduction < min_reduction
             || demand.arguments.iter().any(|it| can_physical_expr_fail(it, &input.schema()))
+            || self.options.has_policy_joins
+                && !(demand.arguments.iter().chain(&demand.keys))
+                    .all(|it| is_plain_physical_expr(it, &input.schema()))
         {
             return Ok(None);
         }

@@ -11,7 +11,7 @@ use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::joins::utils::{ColumnIndex, JoinFilter};
 use datafusion::physical_plan::projection::ProjectionExec;
 use itertools::Itertools;
-use shoal_functions::fallibility::can_physical_expr_fail;
+use shoal_functions::fallibility::{can_physical_expr_fail, is_plain_physical_expr};
 
 use super::Splitter;
 use super::columns::{
@@ -38,6 +38,8 @@ struct JoinGraph {
     inputs: Vec<Relation>,
     conditions: Conditions,
     joins: Vec<PlanRef>,
+    /// See [`crate::SplitOptions::has_policy_joins`].
+    has_policy_joins: bool,
 }
 
 /// What no join of the graph tests yet.
@@ -60,7 +62,8 @@ impl Splitter<'_> {
         if self.ordered_joins.iter().any(|join| Arc::ptr_eq(join, plan)) {
             return Ok(None);
         }
-        let mut graph = JoinGraph::default();
+        let has_policy_joins = self.options.has_policy_joins;
+        let mut graph = JoinGraph { has_policy_joins, ..JoinGraph::default() };
         let output_ids = graph.add_plan(plan)?;
         let written = std::mem::take(&mut graph.joins);
         self.ordered_joins.extend_from_slice(&written);
@@ -116,6 +119,7 @@ impl JoinGraph {
                 && join.null_equality == NullEquality::NullEqualsNothing
                 && !has_limit(plan)
                 && !has_volatile_expression(plan)
+                && (!self.has_policy_joins || has_plain_conditions(join))
         });
         let outputs = match join {
             Some(join) => Some(list_joined_columns(join)),
@@ -215,6 +219,13 @@ impl JoinGraph {
         }
         Ok(Some((Relation { plan, column_ids }, Conditions { equalities: remaining, filters })))
     }
+}
+
+fn has_plain_conditions(join: &HashJoinExec) -> bool {
+    let [left, right] = [join.left(), join.right()].map(|it| it.schema());
+    (join.on().iter())
+        .all(|it| is_plain_physical_expr(&it.0, &left) && is_plain_physical_expr(&it.1, &right))
+        && join.filter.iter().all(|it| is_plain_physical_expr(it.expression(), it.schema()))
 }
 
 /// `condition` refers to the columns of `inputs` by their IDs.

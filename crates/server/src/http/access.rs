@@ -84,10 +84,15 @@ pub(super) fn get_header(headers: &HeaderMap, name: &str) -> Option<String> {
 }
 
 /// Guards the connections without TLS to a node that has a certificate.
-pub(super) async fn refuse_plaintext(request: Request, next: Next) -> Result<Response, ApiError> {
+pub(super) async fn refuse_plaintext(
+    mut request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
     if !PLAINTEXT_PATHS.contains(&request.uri().path()) {
         return Err(report_missing_tls().into());
     }
+    // A reply must not confirm a password that was sent in plaintext.
+    request.headers_mut().remove(header::AUTHORIZATION);
     Ok(next.run(request).await)
 }
 

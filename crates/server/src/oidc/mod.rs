@@ -143,13 +143,16 @@ impl Provider {
             id_token: String,
         }
         let client_id = self.options.client_id.as_deref().unwrap_or_default();
-        let mut request = self.keys.client.post(self.keys.load_endpoints().await?.token).form(&[
+        let mut fields = vec![
             ("grant_type", "authorization_code"),
             ("code", code),
-            ("client_id", client_id),
             ("redirect_uri", &flow.redirect_uri),
             ("code_verifier", flow.verifier),
-        ]);
+        ];
+        // RFC 6749, 4.1.3: only a client that does not authenticate names itself in the body.
+        fields.extend(self.options.client_secret.is_none().then_some(("client_id", client_id)));
+        let mut request =
+            self.keys.client.post(self.keys.load_endpoints().await?.token).form(&fields);
         if let Some(secret) = &self.options.client_secret {
             // RFC 6749 encodes both before Basic does.
             request =

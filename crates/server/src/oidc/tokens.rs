@@ -64,6 +64,8 @@ impl<'a> SignedToken<'a> {
             .filter(|key| key.algorithm.is_none_or(|it| it == *alg));
         let claims: Map<String, Value> =
             keys.find_map(|it| decode(self.text, &it.key, &validation).ok())?.claims;
+        // The library also accepts an array that contains the issuer.
+        claims.get("iss")?.as_str()?;
         let expiry = Duration::try_from_secs_f64(claims.get("exp")?.as_f64()?).ok()?;
         // The leeway is only for `nbf`.
         let expires_at = SystemTime::UNIX_EPOCH.checked_add(expiry)?;

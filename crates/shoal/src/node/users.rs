@@ -58,7 +58,7 @@ pub(super) struct Permissions {
     limits: QueryLimits,
     write_tables: Vec<TablePattern>,
     policies: Policies,
-    impersonated_groups: Vec<String>,
+    impersonated_groups: Option<Vec<String>>,
     /// Of a group, that of its members if it is their only one.
     membership: Membership,
     group_limits: Vec<QueryCountLimit>,
@@ -79,7 +79,9 @@ impl Permissions {
         ]: &[Entry; 9],
         group_names: &[&str],
     ) -> Result<Self> {
-        if admin.get_bool()? == Some(true) && tables.is_present() {
+        // With a policy, a table without a UUID needs a grant by name.
+        let has_policies = row_filters.is_present() || column_masks.is_present();
+        if admin.get_bool()? == Some(true) && tables.is_present() && !has_policies {
             bail!(tables.create_error("an admin reads every table"));
         }
         let parse_class = |name: &str| name.parse().map_err(|_| "expected dashboard or analyst");
@@ -91,7 +93,7 @@ impl Permissions {
             limits: parse_limits(limits)?,
             write_tables: write_tables.parse_strings(str::parse)?.unwrap_or_default(),
             policies: parse_policies(row_filters, column_masks)?,
-            impersonated_groups: parse_group_names(impersonate, group_names)?.unwrap_or_default(),
+            impersonated_groups: parse_group_names(impersonate, group_names)?,
             ..Self::default()
         })
     }
@@ -111,8 +113,7 @@ impl Permissions {
             },
             group_limits: [self.group_limits, group.group_limits.clone()].concat(),
             policies: self.policies,
-            impersonated_groups: [self.impersonated_groups, group.impersonated_groups.clone()]
-                .concat(),
+            impersonated_groups: self.impersonated_groups.or(group.impersonated_groups.clone()),
             is_admin: self.is_admin.or(group.is_admin),
             tables: self.tables,
             workload_class: self.workload_class.or(group.workload_class),
@@ -127,8 +128,13 @@ impl Permissions {
         let highest_class = self.workload_class.unwrap_or(WorkloadClass::Dashboard);
         let is_admin = self.is_admin == Some(true);
         // An admin reads every result, which would lift the policies.
-        let grants = match self.tables.filter(|_| !is_admin) {
+        let grants = match self.tables {
             _ if is_admin && !self.policies.has_tables() => Grants::create_admin(highest_class),
+            tables if is_admin => {
+                let tables =
+                    tables.into_iter().flatten().chain([TablePattern::match_all_catalogs()]);
+                Grants::new(name, tables.collect(), highest_class)
+            }
             tables => Grants::new(name, tables.unwrap_or(vec![TablePattern::ALL]), highest_class),
         };
         let own_limit =
@@ -138,7 +144,7 @@ impl Permissions {
             .with_write_tables(self.write_tables)
             .with_policies(self.policies)
             .with_membership(self.membership, count_limits);
-        let impersonated_groups = self.impersonated_groups.into();
+        let impersonated_groups = self.impersonated_groups.unwrap_or_default().into();
         UserRights { grants, workload_class: self.workload_class, impersonated_groups }
     }
 }
@@ -150,7 +156,7 @@ pub(super) type Groups<'a> = HashMap<&'a str, Permissions>;
 pub(super) fn parse_users(users: &Entry, groups: &Groups, config: &mut Config) -> Result<()> {
     let group_names = Vec::from_iter(groups.keys().copied());
     let mut impersonated_groups =
-        Vec::from_iter(groups.values().flat_map(|it| it.impersonated_groups.clone()));
+        Vec::from_iter(groups.values().flat_map(|it| it.impersonated_groups.clone()).flatten());
     for (_, user) in users.list_entries()? {
         let [.., impersonate] = user.get_fields(USER_KEYS)?;
         impersonated_groups
@@ -159,7 +165,8 @@ pub(super) fn parse_users(users: &Entry, groups: &Groups, config: &mut Config) -
     let mut has_grants = groups.values().any(|group| group.tables.is_some());
     config.limits.groups =
         groups.iter().map(|(name, it)| (derive_name_id(name), it.limits)).collect();
-    let mut has_policies = groups.values().any(|group| group.policies.has_tables());
+    let mut all_policies = Policies::default();
+    groups.values().for_each(|group| all_policies.add_policies(&group.policies));
     let mut missing_tables = None;
     for (name, user) in users.list_entries()? {
         let [password, password_hash, tokens, memberships, attributes, fields @ ..] =
@@ -170,7 +177,7 @@ pub(super) fn parse_users(users: &Entry, groups: &Groups, config: &mut Config) -
         add_attributes(&mut permissions.policies, &attributes)?;
         config.limits.users.insert(derive_name_id(name), permissions.limits);
 
-        has_policies |= permissions.policies.has_tables();
+        all_policies.add_policies(&permissions.policies);
         has_grants |= permissions.tables.is_some();
         if permissions.tables.is_none() && permissions.is_admin != Some(true) {
             let [_, tables, ..] = fields;
@@ -189,9 +196,7 @@ pub(super) fn parse_users(users: &Entry, groups: &Groups, config: &mut Config) -
         };
         config.users.add_user(name, options).map_err(|error| user.create_error(error))?;
     }
-    if has_policies {
-        config.users.record_policy();
-    }
+    config.users.set_all_policies(all_policies);
     config.grant_mode = match (has_grants, missing_tables) {
         (false, None) => GrantMode::Unused,
         (false, Some(_)) => GrantMode::Implicit,

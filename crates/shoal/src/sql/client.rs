@@ -19,6 +19,8 @@ use uuid::Uuid;
 
 use super::progress::print_notice;
 
+use super::output::escape_control_characters;
+
 /// How often each node is tried for one request.
 const MAX_ROUND_COUNT: u32 = 5;
 /// The delay after the first round in which every node failed. It doubles with each round.
@@ -223,7 +225,7 @@ async fn send_request(request: RequestBuilder) -> Result<Response, Failure> {
     }
     let (error, is_transient) = match serde_json::from_slice(&response.bytes().await?) {
         Ok(ErrorDocument { error: ErrorFields { code, message } }) => {
-            let error = anyhow!("{message} (SQLSTATE {code})");
+            let error = anyhow!("{} (SQLSTATE {code})", escape_control_characters(&message));
             let kind = ErrorKind::from(code);
             (error, kind.is_transient() || kind == ErrorKind::TooManyConnections)
         }

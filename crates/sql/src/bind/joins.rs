@@ -113,6 +113,7 @@ impl Binder<'_> {
         let (names, alias) = match constraint {
             JoinConstraint::Using(list) => split_using_list(list),
             _ => {
+                self.check_natural_join()?;
                 [&left, &right].into_iter().try_for_each(|it| check_column_set(it))?;
                 let is_common =
                     |name: &String| right.iter().any(|it| self.is_same_name(&it.name, name));

@@ -18,6 +18,7 @@ mod keys;
 mod ordering;
 mod policies;
 mod policy_errors;
+mod policy_names;
 mod query;
 mod recursion;
 mod resolution;
@@ -74,6 +75,8 @@ pub(crate) struct Binder<'a> {
     /// The arguments of the function whose SQL definition is being bound.
     template_arguments: Option<Vec<Bound>>,
     environment: Environment,
+    /// Whether the text is that of a row filter or a mask.
+    is_in_policy: bool,
 }
 
 impl<'a> Binder<'a> {
@@ -92,6 +95,7 @@ impl<'a> Binder<'a> {
             pending_operands: PendingOperands::default(),
             template_arguments: None,
             environment: Environment::default(),
+            is_in_policy: false,
         }
     }
 
@@ -139,13 +143,40 @@ impl<'a> Binder<'a> {
         let outer_dialect = self.typer.dialect;
         self.typer.set_dialect(dialect)?;
         let root = Scope::new(Clause::Constant, self.namespace.create_namer());
+        // This lists every field, so that a new one cannot reach the other text by omission.
+        let Self {
+            typer: _,
+            cte_ids: _,
+            namespace: _,
+            volatile_call_count: _,
+            view_count: _,
+            sources: own_sources,
+            scopes,
+            ctes,
+            pending_operands,
+            template_arguments,
+            environment,
+            is_in_policy,
+        } = self;
         let saved = (
-            mem::replace(&mut self.sources, sources),
-            mem::replace(&mut self.scopes, vec![root]),
-            mem::take(&mut self.ctes),
+            mem::replace(own_sources, sources),
+            mem::replace(scopes, vec![root]),
+            mem::take(ctes),
+            mem::take(pending_operands),
+            mem::take(template_arguments),
+            mem::take(environment),
+            mem::take(is_in_policy),
         );
         let result = bind(self);
-        (self.sources, self.scopes, self.ctes) = saved;
+        (
+            self.sources,
+            self.scopes,
+            self.ctes,
+            self.pending_operands,
+            self.template_arguments,
+            self.environment,
+            self.is_in_policy,
+        ) = saved;
         self.typer.set_dialect(outer_dialect)?;
         result
     }

@@ -1,17 +1,19 @@
 //! Applies a user's row filters and column masks to a table.
 
+use std::collections::BTreeMap;
 use std::mem;
 
-use datafusion::common::Result;
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{LogicalPlanBuilder, lit};
 use itertools::Itertools;
-use shoal_core::ErrorKind;
+use shoal_core::{ErrorKind, is_null_mask};
 use shoal_functions::error::wrap_error;
 
 use super::policy_errors::suppress_errors;
 use super::{Binder, BoundQuery, wrap_parse_error};
 use crate::convert_error;
 use crate::dialects::Dialect;
-use crate::parse::deny_policy_table;
+use crate::parse::{deny_policy_table, may_have_subquery};
 use crate::tables::PinnedPolicy;
 
 impl<'a> Binder<'a> {
@@ -20,9 +22,16 @@ impl<'a> Binder<'a> {
         let session = self.typer.session.without_settings();
         let session = mem::replace(&mut self.typer.session, session);
         let query = self.run_isolated(&policy.sources, Dialect::Postgres, |binder| {
+            binder.is_in_policy = true;
             let mut query = policy.query.inspect_tree(|tree| binder.bind_query(tree))?;
             query.plan = suppress_errors(query.plan)?;
-            binder.apply_masks(query, &policy.masked_columns)
+            let mut query = binder.apply_masks(query, &policy.column_masks)?;
+            // A mask's subquery becomes a join, whose other input has values that the user cannot read.
+            if policy.column_masks.values().any(|it| may_have_subquery(it)) {
+                let builder = LogicalPlanBuilder::from(query.plan);
+                query.plan = builder.limit_by_expr(Some(lit(0_i64)), None)?.build()?;
+            }
+            Ok(query)
         });
         self.typer.session = session;
         self.typer.set_dialect(self.typer.dialect)?;
@@ -31,11 +40,15 @@ impl<'a> Binder<'a> {
         })
     }
 
-    /// The last columns of `query` are the masks of `masked_columns`. Each keeps its column's type.
-    fn apply_masks(&self, mut query: BoundQuery, masked_columns: &[String]) -> Result<BoundQuery> {
-        let masks = query.columns.split_off(query.columns.len() - masked_columns.len());
+    /// The last columns of `query` are the values of `column_masks`. Each keeps its column's type.
+    fn apply_masks(
+        &self,
+        mut query: BoundQuery,
+        column_masks: &BTreeMap<String, String>,
+    ) -> Result<BoundQuery> {
+        let masks = query.columns.split_off(query.columns.len() - column_masks.len());
         let mut values = query.list_values();
-        for (name, mask) in masked_columns.iter().zip(masks) {
+        for ((name, text), mask) in column_masks.iter().zip(masks) {
             let indexes = query.columns.iter().positions(|it| it.name == *name).collect_vec();
             if indexes.is_empty() {
                 let message = format!("the masked column {name:?} does not exist");
@@ -45,6 +58,7 @@ impl<'a> Binder<'a> {
                 let (value, target) = (mask.value.clone(), values[index].get_type());
                 values[index].expr = match value.get_type() == target {
                     true => value.expr,
+                    false if is_null_mask(text) => lit(ScalarValue::try_from(target)?),
                     false => self.typer.bind_try_cast(value, target)?.expr,
                 };
             }

@@ -30,6 +30,9 @@ impl Binder<'_> {
         let names = parts.iter().map(fold_identifier).collect_vec();
         if let Some((level, value, length)) = self.find_longest_name(&names)? {
             self.refuse_lateral_alias(level, &names)?;
+            if length == 1 {
+                self.check_policy_name(&names[0], level)?;
+            }
             return Ok((self.read_from_level(level, value)?, length));
         }
         if let [name] = &names[..] {

@@ -122,6 +122,8 @@ pub(super) struct Scope {
     pub(super) set_returning_calls: Vec<PendingCall>,
     /// See [`Binder::attach_spelling`].
     pub(super) keeps_spellings: bool,
+    /// In a policy, whether the select item that is being bound mentions exactly one column.
+    pub(super) item_has_one_name: bool,
 }
 
 impl Scope {
@@ -139,6 +141,7 @@ impl Scope {
             windows: Vec::new(),
             set_returning_calls: Vec::new(),
             keeps_spellings: false,
+            item_has_one_name: false,
         }
     }
 

@@ -66,6 +66,7 @@ impl Binder<'_> {
         self.enter_clause(Clause::Select);
         let is_plain = |options| options == &WildcardAdditionalOptions::default();
         for item in &select.projection {
+            self.enter_select_item(item);
             let columns = match item {
                 // The parser reads `name 'text'`, a literal of a type that it lacks, as an alias.
                 SelectItem::ExprWithAlias {

@@ -50,9 +50,7 @@ pub use self::mentions::SAVED_RESULT_NAMESPACE;
 pub(crate) use self::mentions::{
     TableMention, VersionClause, collect_mentions, parse_table_mention, parse_target_mention,
 };
-pub use self::policies::{
-    check_policy_expression, may_filter_have_subquery, may_policy_read_column,
-};
+pub use self::policies::{check_policy_expression, may_have_subquery, may_policy_read_column};
 pub(crate) use self::policies::{create_policy_query, deny_policy_table};
 pub use self::prepared::substitute_parameters;
 use self::statement::ParsedQuery;

@@ -41,14 +41,13 @@ pub fn may_policy_read_column(policy: &TablePolicy, table: &str, column: &str) -
     })
 }
 
-/// Returns false only if no row filter of `policy` has a subquery.
-pub fn may_filter_have_subquery(policy: &TablePolicy) -> bool {
+/// Returns false only if `expression`, which is a row filter or a mask, has no subquery.
+pub fn may_have_subquery(expression: &str) -> bool {
     let starts_query = |token: &Token| {
         matches!(token, Token::Word(word)
             if matches!(word.keyword, Keyword::SELECT | Keyword::TABLE | Keyword::VALUES))
     };
-    let has_query = |tokens: Vec<Token>| tokens.iter().any(starts_query);
-    policy.row_filters.iter().any(|it| list_tokens(it).map_or(true, has_query))
+    list_tokens(expression).map_or(true, |tokens| tokens.iter().any(starts_query))
 }
 
 /// Omits white space and comments.
@@ -59,7 +58,7 @@ fn list_tokens(expression: &str) -> Result<Vec<Token>> {
 
 /// Returns the visible rows of `table`. Their columns are followed by the value of each mask.
 ///
-/// No condition that can fail moves below `OFFSET 0`, where its error could reveal a hidden row.
+/// Only plain comparisons move below `OFFSET 0`, where an error could reveal a hidden row.
 pub(crate) fn create_policy_query(table: &str, policy: &TablePolicy) -> Result<Query> {
     // An expression may end with a comment.
     let enclose = |expression: &String| format!("({expression}\n)");

@@ -2,7 +2,7 @@
 
 pub(crate) mod views;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 use std::sync::Arc;
 
@@ -87,6 +87,11 @@ pub trait TableResolver: Send + Sync {
         self.resolve_table(name).await
     }
 
+    /// Returns whether the resolved `table` lacks the masked `column`, and has none that may have its values.
+    fn is_mask_obsolete(&self, _table: &TableName, _column: &str) -> bool {
+        false
+    }
+
     /// Returns whether the user may not read `name`, in which case `search_path` skips it.
     fn is_hidden(&self, _name: &TableName) -> bool {
         false
@@ -113,7 +118,8 @@ pub trait TableResolver: Send + Sync {
 pub(crate) struct PinnedPolicy {
     pub(crate) table: TableName,
     pub(crate) query: Query,
-    pub(crate) masked_columns: Vec<String>,
+    /// The masks in the select list of `query`, by column.
+    pub(crate) column_masks: BTreeMap<String, String>,
     pub(crate) sources: TableSources,
 }
 

@@ -9,13 +9,13 @@
 //! that each read a column twice, the condition doubles at every step.
 //!
 //! And it moves a condition into the operands of `EXCEPT`, where it can fail on a row that is not in
-//! the result. But it moves none below `OFFSET 0`, where one that cannot fail is safe and prunes files.
+//! the result. But it moves none below `OFFSET 0`, where a plain comparison is safe and prunes files.
 
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{JoinType, NullEquality, Result};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, Limit, LogicalPlan};
-use shoal_functions::fallibility::can_expr_fail;
+use shoal_functions::fallibility::{can_expr_fail, is_plain_expr};
 
 use super::inferred_conditions::push_down_conditions;
 use super::limits::is_barrier;
@@ -41,7 +41,7 @@ pub(crate) fn push_down_filter(
         && is_barrier(limit)?
     {
         let (fixed, movable): (Vec<_>, Vec<_>) =
-            conditions.into_iter().cloned().partition(|it| can_expr_fail(it, input.schema()));
+            conditions.into_iter().cloned().partition(|it| !is_plain_expr(it, input.schema()));
         if movable.is_empty() {
             return Ok(Transformed::no(plan));
         }
