@@ -10,6 +10,9 @@
 | A lake ignored `If-None-Match` | Only the ledger was tested | Each node tests it before its first commit | Three requests, once |
 | PyIceberg overwrote a slow Hive commit | The lock was released while the request was pending | It is kept until the pointer has changed, and the conditional request is sent again | An outage can hold the lock for 75 s |
 | A REST server renumbered a new spec | A requirement was missing | `assert-last-assigned-partition-id` | |
+| The next publication of another catalog's table discarded a write | Only the table's own directory was checked for that catalog's files | The directory that the metadata names is checked too, and so is UniForm's property | |
+| A `MERGE` into an empty table missed a conflict | A compaction whose parent had expired looked like the first snapshot | It is a conflict | |
+| A commit failed with `58P01` if its parent expired meanwhile, or with `22023` if a branch took its sequence number | Both counted as permanent | It is repeated if the table has changed | |
 | K1: `HadoopTables` overwrote a commit | See below | Wait for its temporary files, and then read the version | A listing for each read of the table by a write |
 | K2: `DROP` removed a table that took the name | See below | Rename to a private name, check the UUID, and drop | Two more requests |
 

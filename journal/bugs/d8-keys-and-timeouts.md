@@ -15,3 +15,5 @@
 **Rejected.** A longer limit for the lateness of a write's manifest: collection may delete a manifest after one retention, and a paused node could then store another outcome.
 
 **Tests.** `writes/test_ledger_copies.py`, `writes/test_commit_races.py`, `writes/test_hive_commits.py`.
+
+**The simulator** now repeats requests, has writes of another ledger and second plans of a query, and counts the requests against their steps.

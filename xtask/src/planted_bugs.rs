@@ -124,7 +124,7 @@ const PLANTED_BUGS: [PlantedBug; 12] = [
 ];
 
 /// The simulator finds these with `--writes`.
-const PLANTED_WRITE_BUGS: [PlantedBug; 7] = [
+const PLANTED_WRITE_BUGS: [PlantedBug; 11] = [
     PlantedBug {
         name: "a failure is stored without aborting its write",
         path: "crates/ledger/src/writes.rs",
@@ -165,11 +165,34 @@ const PLANTED_WRITE_BUGS: [PlantedBug; 7] = [
         edits: &[("Err(error) if error.kind == ErrorKind::UnknownOutcome => return Ok(()),", "")],
     },
     PlantedBug {
-        name: "steps that replace expired ones delete files",
+        name: "the steps alone decide which files are deleted",
         path: "crates/commit/src/unused_files.rs",
+        edits: &[("if !names.is_empty() {", "if false {")],
+    },
+    PlantedBug {
+        name: "a request is sent although another node's step won",
+        path: "crates/commit/src/protocol.rs",
         edits: &[(
-            "if !ledger.is_write_step_original(*query_id, steps.len() - 1).await? {",
-            "if false {",
+            "if !self.history.append_step(request).await? {",
+            "if !self.history.append_step(request).await? && false {",
+        )],
+    },
+    PlantedBug {
+        name: "a plan commits under another plan's accept record",
+        path: "crates/commit/src/protocol.rs",
+        edits: &[("it.plan_id == plan_id", "it.plan_id == plan_id || true")],
+    },
+    PlantedBug {
+        name: "a copy of the ledger commits a write",
+        path: "crates/ledger/src/identity.rs",
+        edits: &[("actual.version == expected.version", "true")],
+    },
+    PlantedBug {
+        name: "a refusal deletes the manifests of its request",
+        path: "crates/commit/src/protocol.rs",
+        edits: &[(
+            "self.refused_request = sequence_number.zip(Some(prepared));",
+            "environment.discard_request(prepared).await;",
         )],
     },
 ];

@@ -3,6 +3,8 @@
 //! A copy of the ledger has another identity. A rollback in place, as from a file system's snapshot, may
 //! have the same one. It shows only in the lake, which then has traces of steps that the ledger lacks.
 
+use std::time::Duration;
+
 use shoal_core::Result;
 use shoal_ledger::{QueryHeader, WriteMarker};
 
@@ -12,6 +14,10 @@ use crate::steps::Step;
 
 /// An empty file in the directory of a write that has failed, until its query expires.
 pub const FAILURE_MARKER_NAME: &str = "_shoal-failed";
+
+/// If the lake is unavailable for this long, the ledger counts as unverified.
+const TRACE_SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Authority {
@@ -46,9 +52,20 @@ async fn may_be_rolled_back(
     else {
         return Ok(false);
     };
-    // Each trace follows the first step, so that is read last.
-    Ok(has_traces(environment, marker).await != Ok(false)
-        && ledger.read_write_step::<Step>(header.query_id, 0).await?.is_none())
+    let deadline = ledger.get_uptime() + TRACE_SEARCH_TIMEOUT;
+    loop {
+        let traces = has_traces(environment, marker).await;
+        // Each trace follows the first step, so that is read last.
+        if traces == Ok(false)
+            || ledger.read_write_step::<Step>(header.query_id, 0).await?.is_some()
+        {
+            return Ok(false);
+        } else if !traces.is_err_and(|it| it.kind.is_transient()) || ledger.get_uptime() > deadline
+        {
+            return Ok(true);
+        }
+        ledger.sleep(RETRY_DELAY).await;
+    }
 }
 
 /// Returns whether the lake shows, or may once have shown, that the write began to commit or failed.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{Either, select};
+use serde_json::Value;
 use shoal_core::{Error, ErrorKind, QueryId, Result};
 use shoal_ledger::{Ledger, Lookup, QueryHeader, StoreTime, report_copied_write};
 
@@ -125,8 +126,13 @@ impl<E: CommitEnvironment> Commit<'_, E> {
             Observation::Possible(base) => base,
             Observation::Applied => unreachable!("the write has ended"),
         };
-        if let Some(Step::Rejection { error, .. }) = self.history.steps.last()
-            && (is_late || !error.kind.is_transient() && error.kind != ErrorKind::WriteConflict)
+        // Java's REST server answers 400 if a commit to another branch has taken the sequence number.
+        let last_number = requests.last().and_then(|it| it.sequence_number);
+        let is_overtaken = last_number < metadata.map(find_next_sequence_number);
+        if let Some(Step::Rejection { error, is_unsent, .. }) = self.history.steps.last()
+            && let is_conflict = (error.kind == ErrorKind::WriteConflict
+                || error.kind == ErrorKind::InvalidParameter && !is_unsent && is_overtaken)
+            && (is_late || !error.kind.is_transient() && !is_conflict)
         {
             return self.handle_error(error.clone(), is_settled, is_late).await;
         } else if is_late || self.authority == Authority::Unverified {
@@ -145,6 +151,15 @@ impl<E: CommitEnvironment> Commit<'_, E> {
         let preparation = environment.prepare_request(&self.plan, &self.files, base);
         let prepared = match apply_expiry(ledger, self.header, preparation).await {
             Ok(prepared) => prepared,
+            // An expiry may have deleted the files of the version that was observed.
+            Err(error)
+                if error.kind != ErrorKind::WriteConflict
+                    && !error.kind.is_transient()
+                    && self.is_outdated(metadata).await =>
+            {
+                self.last_error = Some(Error::new(ErrorKind::WriteConflict, error.message));
+                return Ok(false);
+            }
             Err(error) => return self.handle_error(error, is_settled, false).await,
         };
         let step_index = self.history.steps.len();
@@ -180,6 +195,15 @@ impl<E: CommitEnvironment> Commit<'_, E> {
         };
         self.history.append_unless_ended(step).await?;
         Ok(self.history.get_outcome().is_some())
+    }
+
+    /// Returns whether the table may have changed since it had `metadata`.
+    async fn is_outdated(&self, metadata: Option<&Value>) -> bool {
+        let WritePlan { namespace, name, .. } = &self.plan;
+        metadata.is_some()
+            && self.environment.load_object(namespace, name).await.map_or(true, |current| {
+                current.as_ref().map(|it| E::describe_object(it).1) != metadata
+            })
     }
 
     async fn end_with_success(&mut self, should_announce: bool) -> Result<bool> {

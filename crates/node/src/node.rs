@@ -84,6 +84,7 @@ pub struct Node {
     addresses: NodeAddresses,
     cluster: Cluster,
     ledger: Arc<Ledger>,
+    writer: Arc<Writer>,
     grant_history: GrantHistory,
     control: ControlHandle,
     query_log: Arc<QueryLog>,
@@ -374,6 +375,7 @@ impl Node {
             addresses,
             cluster,
             ledger,
+            writer,
             grant_history,
             control,
             query_log,
@@ -417,6 +419,7 @@ impl Node {
             tokio::join!(close_clients, wait_until_idle(state));
             // The last clients may have left queries behind.
             _ = state.wait_for(|state| state.is_idle).await;
+            self.writer.wait_for_commits().await;
         };
         if timeout(DRAIN_TIMEOUT, finish_work).await.is_err() {
             tracing::info!("other nodes finish the queries that are still running");

@@ -259,6 +259,7 @@ fn convert_reply(result: CommitResult) -> Reply {
 #[async_trait]
 impl WriteResolver for Writer {
     async fn resolve_failure(&self, header: &QueryHeader, failure: Outcome) -> Result<Outcome> {
+        let _registration = self.running_commits.subscribe();
         Ok(match shoal_commit::end_write(self, header).await? {
             None => failure,
             Some(Ok(write)) => Outcome::Succeeded(create_saved_result(

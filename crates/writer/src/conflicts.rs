@@ -32,7 +32,8 @@ pub(crate) fn check_history(
             break;
         };
         match snapshot["summary"]["operation"].as_str() {
-            Some("replace") => {}
+            // An expiry has removed the parent of a compaction that has none.
+            Some("replace") if snapshot["parent-snapshot-id"].is_i64() => {}
             Some("append")
                 if level.as_str().is_some_and(|it| it.eq_ignore_ascii_case("snapshot")) => {}
             _ => break,

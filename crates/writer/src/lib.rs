@@ -39,6 +39,7 @@ use shoal_core::{Error, ErrorKind, Result};
 use shoal_ledger::{Ledger, WriteResolver, WrittenTable};
 use shoal_storage::Storage;
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 
 pub use operators::create_result_schema;
 pub use planning::{PreparedWrite, SourceColumns};
@@ -56,6 +57,8 @@ pub struct Writer {
     upload_runtime: Handle,
     /// Without it, this node only learns and records the outcomes of writes.
     allows_writes: bool,
+    /// Each commit at this node holds a receiver.
+    running_commits: watch::Sender<()>,
 }
 
 impl Writer {
@@ -74,11 +77,17 @@ impl Writer {
             storage,
             upload_runtime,
             allows_writes,
+            running_commits: watch::Sender::new(()),
         });
         writer
             .ledger
             .set_write_resolver(Arc::downgrade(&(writer.clone() as Arc<dyn WriteResolver>)));
         writer
+    }
+
+    /// Completes once this node runs no commit. An exit could leave a request unanswered, or a lock.
+    pub async fn wait_for_commits(&self) {
+        self.running_commits.closed().await;
     }
 
     /// Returns the access to the files of `plan`. A catalog vends credentials only for a table that exists.

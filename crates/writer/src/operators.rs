@@ -132,9 +132,13 @@ impl Writer {
                 }
             }
             // It continues when its attempt is aborted, because only this node learns the catalog's reply.
+            let registration = self.running_commits.subscribe();
             let runtime = self.storage.get_runtime().clone();
             runtime
-                .spawn(async move { commit_files(&*self, *query_id, plan, files).await })
+                .spawn(async move {
+                    let _registration = registration;
+                    commit_files(&*self, *query_id, plan, files).await
+                })
                 .await
                 .map_err(report_encoding_error)?
                 .map(|write| count_affected_rows(&write.files))

@@ -65,6 +65,18 @@ def test_reply_without_metadata_confirms_no_commit(cluster, connection):
     assert list_ids(cluster, name) == [1, 2]
 
 
+def test_commit_is_repeated_after_a_400_for_its_sequence_number(cluster, connection):
+    name = create_table(cluster, 1)
+
+    def commit_first(_):
+        cluster.writer.load_table(name).append(pa.table({"id": [3]}))
+        return 400, {}, b"{}"
+
+    cluster.proxy.intercept_once(is_change, commit_first)
+    connection.execute(f"INSERT INTO {name} VALUES (2)")
+    assert list_ids(cluster, name) == [1, 2, 3]
+
+
 def test_repeated_commit_is_found_after_a_rename(cluster, connection):
     name = create_table(cluster, 1)
 

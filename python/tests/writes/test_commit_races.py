@@ -180,3 +180,53 @@ def test_lake_without_conditional_writes_is_refused(cluster, stand_in, table):
         query_id = submit_query(node, f"INSERT INTO db.{table} VALUES (2)")
         assert "If-None-Match" in call_api(node, f"/v1/queries/{query_id}/result").text
     assert list_ids(cluster, table) == [1]
+
+
+def edit_metadata(cluster, table, edit):
+    """Commit the result of `edit` as another engine does."""
+    directory = cluster.lake / table / "metadata"
+    version = len(list(directory.glob(f"v*{METADATA_SUFFIX}")))
+    metadata = json.loads((directory / f"v{version}{METADATA_SUFFIX}").read_text())
+    edit(metadata)
+    (directory / f"v{version + 1}{METADATA_SUFFIX}").write_text(json.dumps(metadata))
+    (directory / "version-hint.text").write_text(str(version + 1))
+
+
+def test_table_that_another_catalog_publishes_is_not_written(cluster, connection, table):
+    owner_directory = cluster.lake.parent / "owner" / table / "metadata"
+    owner_directory.mkdir(parents=True)
+    (owner_directory / f"00001-{uuid.uuid4()}{METADATA_SUFFIX}").write_text("{}")
+    location = f"{cluster.server.url}/owner/{table}"
+    edit_metadata(cluster, table, lambda it: it.update(location=location))
+    with pytest.raises(errors.FeatureNotSupported, match="belongs to another catalog"):
+        connection.execute(f"INSERT INTO db.{table} VALUES (2)")
+
+
+def test_merge_into_an_empty_table_conflicts_with_an_expired_commit(cluster, connection, table):
+    def compact_and_expire(metadata):
+        metadata["snapshots"][0]["summary"]["operation"] = "replace"
+
+    table = f"{table}_empty"
+    connection.execute(f"CREATE TABLE db.{table} (id int)")
+    sql = f"""MERGE INTO db.{table} t USING (VALUES (1)) s(id) ON t.id = s.id
+        WHEN NOT MATCHED THEN INSERT VALUES (s.id)"""
+    with ThreadPoolExecutor() as executor:
+        with cluster.proxy.hold_uploads(".parquet") as wait_for_upload:
+            merge = executor.submit(connection.execute, sql)
+            wait_for_upload()
+            cluster.connect(1).execute(f"INSERT INTO db.{table} VALUES (1)")
+            edit_metadata(cluster, table, compact_and_expire)
+        assert isinstance(merge.exception(), errors.SerializationFailure)
+
+
+def test_commit_survives_the_expiry_of_its_parent(cluster, connection, table):
+    (list_path,) = (cluster.lake / table).rglob("snap-*.avro")
+
+    def commit_and_expire(_):
+        cluster.connect(1).execute(f"INSERT INTO db.{table} VALUES (3)")
+        edit_metadata(cluster, table, lambda it: it["snapshots"].pop(0))
+        list_path.unlink()
+
+    cluster.proxy.intercept_once(lambda it: it.is_upload(".avro"), commit_and_expire)
+    connection.execute(f"INSERT INTO db.{table} VALUES (2)")
+    assert list_ids(cluster, table) == [1, 2, 3]

@@ -4,11 +4,13 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from contextlib import suppress
 
 import pytest
 import requests
 
+from ledger.test_ledger_retention import age_records
 from support.catalog_servers import run_hadoop
 from support.local_nodes import call_api, run_query, submit_query
 from support.nodes import TIMEOUT_SECONDS, wait_until
@@ -138,6 +140,37 @@ def test_late_deletion_of_the_first_bindings_does_not_repeat_a_keyed_write(clust
     for path in list(cluster.ledger.glob("bindings/*/[01]")):
         path.unlink()
     assert submit_query(node, INSERT, idempotency_key="load") == query_id
+
+
+def test_commit_ends_within_the_retention_and_keeps_its_key(cluster):
+    node = cluster.start_node("--result-retention=1m", environment=cluster.proxied)
+    cluster.connect().execute("CREATE TABLE db.t (id int)")
+    with cluster.proxy.hold_uploads(".parquet") as wait_for_upload:
+        query_id = submit_query(node, INSERT, idempotency_key="load")
+        wait_for_upload()
+        age_records([cluster.ledger / "active" / query_id], 45)
+        outage = 503, {}, b""
+        cluster.proxy.intercept = lambda it: outage if it.is_upload(".metadata.json") else None
+    assert "40003" in str(wait_for_status(node, query_id)["error"])
+    assert submit_query(node, INSERT, idempotency_key="load") == query_id
+    # A commit of 60 s would have sent a request every 3 s.
+    assert len(list(cluster.lake.rglob("snap-*.avro"))) < 10
+
+
+def test_drain_waits_for_a_commit(cluster):
+    node = cluster.start_node(environment=cluster.proxied)
+    peer = cluster.start_node(allows_writes=False)
+    cluster.wait_for_members()
+    with cluster.proxy.hold_uploads(".avro") as wait_for_upload:
+        query_id = submit_query(node, "CREATE TABLE db.t AS SELECT 1 AS id")
+        wait_for_upload()
+        os.kill(node["pid"], signal.SIGTERM)
+        wait_until(lambda: any(cluster.ledger.glob(f"progress/{query_id}/*.epoch")))
+        time.sleep(4)
+    # The peer cannot commit.
+    wait_until(lambda: any(cluster.ledger.glob(f"results/*/{query_id}.step-2")))
+    assert cancel_query(peer, query_id)["state"] == "succeeded"
+    assert list_ids(cluster) == [1]
 
 
 def test_node_with_writes_does_not_start_below_an_empty_mount_point(cluster):

@@ -20,7 +20,7 @@ use super::{
     refuse_change,
 };
 use crate::ObjectKind;
-use crate::hadoop::{MetadataDirectory, report_deletion};
+use crate::hadoop::{MetadataDirectory, parse_foreign_version, report_deletion};
 
 const CATALOG_NAME: &str = "a warehouse in the Hadoop layout";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -58,6 +58,20 @@ impl HadoopCommitter {
         Ok(reply.map(drop))
     }
 
+    /// Returns whether `metadata`, which is in `directory_url`, comes from Delta's UniForm or from a
+    /// catalog with files in another directory. The next publication would discard a commit.
+    async fn is_published_copy(&self, metadata: &Value, directory_url: &str) -> Result<bool> {
+        let owner_url = crate::get_metadata_directory(metadata);
+        if metadata["properties"]["delta-version"].is_string() {
+            return Ok(true);
+        } else if owner_url == directory_url {
+            return Ok(false);
+        }
+        let objects = self.storage.list_children(&owner_url).await?.objects;
+        let mut names = objects.iter().filter_map(|it| it.location.filename());
+        Ok(names.any(|it| parse_foreign_version(it).is_some()))
+    }
+
     /// Fails unless the store of `directory_url` enforces conditional creates.
     async fn verify_store(&self, directory_url: &str) -> Result<()> {
         let url = format!("{directory_url}/_shoal-probe-{}", Uuid::new_v4());
@@ -76,6 +90,13 @@ impl HadoopCommitter {
             }
         }
     }
+}
+
+fn report_foreign_table(namespace: &str, name: &str) -> Error {
+    let message = format!(
+        "table \"{namespace}.{name}\" belongs to another catalog; write it through that catalog's URL"
+    );
+    Error::new(ErrorKind::Unsupported, message)
 }
 
 /// S3's 409 only reports a concurrent request, which may be a proxy's copy of the same one.
@@ -97,10 +118,7 @@ impl Committer for HadoopCommitter {
         );
         let listing = directory.list_latest_files().await?;
         if !listing.foreign_files.urls.is_empty() {
-            let message = format!(
-                "table \"{namespace}.{name}\" belongs to another catalog; write it through that catalog's URL"
-            );
-            return Err(Error::new(ErrorKind::Unsupported, message));
+            return Err(report_foreign_table(namespace, name));
         }
         let Some(listed) = listing.current else { return Ok(None) };
         let metadata_url = format!("{}/{namespace}/{name}/metadata", self.url);
@@ -108,6 +126,9 @@ impl Committer for HadoopCommitter {
         let (file, content) =
             directory.read_file(&listed).await?.ok_or_else(|| report_deletion(&listed.url))?;
         let metadata = parse_stored_document(&self.storage, &file.url, &content)?;
+        if self.is_published_copy(&metadata, &metadata_url).await? {
+            return Err(report_foreign_table(namespace, name));
+        }
         let token = serde_json::json!([file.version, file.suffix]);
         Ok(Some(StoredObject { kind: ObjectKind::Table, metadata, url: file.url, token }))
     }

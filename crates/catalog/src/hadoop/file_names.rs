@@ -8,7 +8,7 @@ const SUFFIXES: [&str; 2] = [".metadata.json", ".gz.metadata.json"];
 /// Early writers' name for compressed metadata.
 const LEGACY_SUFFIX: &str = ".metadata.json.gz";
 
-pub(super) fn parse_foreign_version(name: &str) -> Option<u64> {
+pub(crate) fn parse_foreign_version(name: &str) -> Option<u64> {
     // A Hadoop commit's temporary file is `<uuid>.metadata.json`, which may start with eight digits.
     let (version, rest) = name.split_once('-')?;
     let is_metadata = rest.ends_with(SUFFIXES[0]) && contains_uuid(rest);

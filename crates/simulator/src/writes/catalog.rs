@@ -28,6 +28,7 @@ use crate::workload::Row;
 pub(super) const CATALOG_DIRECTORY: &str = "catalog";
 pub(super) const TABLE_NAMES: [&str; 2] = ["first", "second"];
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const REPETITION_PROBABILITY: f64 = 0.2;
 const FOREIGN_COMMIT_COUNT: usize = 6;
 
 /// The value of one name.
@@ -40,6 +41,10 @@ pub(super) struct Version {
     pub(super) author: Option<String>,
     /// The files that it added.
     pub(super) files: Vec<DataFile>,
+    /// The file that only its request refers to.
+    pub(super) manifest_url: String,
+    /// Whether a proxy has repeated its request.
+    pub(super) is_repeated: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -76,6 +81,8 @@ pub(super) struct CatalogClient {
     pub(super) ledger: Arc<Ledger>,
     pub(super) store: Arc<StoreClient>,
     pub(super) random: Mutex<SmallRng>,
+    /// The author of each request that any node has sent.
+    pub(super) sent_requests: Arc<Mutex<Vec<String>>>,
 }
 
 impl CatalogClient {
@@ -200,14 +207,24 @@ impl CommitEnvironment for CatalogClient {
             _ => unreachable!("the protocol has observed the base of this change"),
         };
         let (author, files) = (Some(plan.command.clone()), files.to_vec());
-        Ok(Version { number: number + 1, metadata, author, files })
+        let manifest_url = format!("manifests/{}", self.draw_random_bits());
+        self.write_file(&manifest_url).await?;
+        let is_repeated = matches!(plan.change, Change::UpdateTable { .. })
+            && self.random.lock().random_bool(REPETITION_PROBABILITY);
+        Ok(Version { number: number + 1, metadata, author, files, manifest_url, is_repeated })
     }
 
     async fn send_request(&self, plan: &WritePlan, version: &Version) -> Reply {
-        self.create_version(&plan.name, version).await
+        self.sent_requests.lock().push(plan.command.clone());
+        match self.create_version(&plan.name, version).await {
+            Reply::Applied if version.is_repeated => self.create_version(&plan.name, version).await,
+            reply => reply,
+        }
     }
 
-    async fn discard_request(&self, _version: Version) {}
+    async fn discard_request(&self, version: Version) {
+        _ = self.apply_timeout(self.store.delete(&[version.manifest_url])).await;
+    }
 
     async fn list_files(&self, _table: &WrittenTable, directory_url: &str) -> Result<Vec<String>> {
         let entries = self.apply_timeout(self.store.list(directory_url)).await?;

@@ -9,11 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use shoal_commit::{Change, FileLayout, WritePlan, commit_files, find_next_sequence_number};
-use shoal_core::{AttemptId, Error, ErrorKind, NodeId, QueryGraph, Result};
+use shoal_core::{AttemptId, Error, ErrorKind, NodeId, QueryGraph, QueryId, Result};
 use shoal_ledger::{Manifest, Outcome, QueryHeader, WriteMarker, WriteResolver, WrittenTable};
 use shoal_scheduler::AcceptRule;
 
@@ -26,6 +27,9 @@ use crate::world::World;
 /// What the protocol may add to a query's time: it waits this long to learn whether a request applied.
 const COMMIT_PERIOD: Duration = Duration::from_secs(65);
 
+/// Marks a second plan of a query, which its accept record does not name.
+const UNACCEPTED_COMMAND: &str = "unaccepted";
+
 /// The writes of a run.
 #[derive(Default)]
 pub(crate) struct Writes {
@@ -35,6 +39,9 @@ pub(crate) struct Writes {
     /// The attempts whose operator has run.
     finished_attempts: BTreeSet<AttemptId>,
     file_count: u64,
+    sent_requests: Arc<Mutex<Vec<String>>>,
+    /// The plans that another ledger has accepted, of which the simulated one is a copy.
+    copied_plans: BTreeSet<u64>,
 }
 
 impl World {
@@ -65,6 +72,7 @@ impl World {
             ledger: node.ledger.clone(),
             store: node.store.clone(),
             random,
+            sent_requests: writes.sent_requests.clone(),
         });
         node.ledger.set_write_resolver(Arc::downgrade(&(client.clone() as Arc<dyn WriteResolver>)));
         writes.clients.retain(|id, _| self.nodes.contains_key(id));
@@ -104,11 +112,16 @@ impl World {
             },
         };
         let directory_url = format!("tables/{id}");
+        let is_copied = self.random.random_bool(0.05);
         header.write = Some(WriteMarker {
             plan_id: id,
             directory_url: Some(directory_url.clone()),
             binding: None,
-            ledger_identity: Some(create_ledger_identity("original")),
+            ledger_identity: Some(create_ledger_identity(if is_copied {
+                "other"
+            } else {
+                "original"
+            })),
             table: Some(WrittenTable {
                 namespace: String::new(),
                 name: name.to_owned(),
@@ -134,7 +147,9 @@ impl World {
             (header.query_id.to_string(), String::new(), name.to_owned());
         let plan =
             WritePlan { id, command, namespace, name, change, layout: Some(layout), key: None };
-        self.writes.as_mut().expect("the query is a write").plans.insert(id, plan);
+        let writes = self.writes.as_mut().expect("the query is a write");
+        writes.copied_plans.extend(is_copied.then_some(id));
+        writes.plans.insert(id, plan);
     }
 
     /// Returns `buckets` if they are the attempt's output. Otherwise it starts to write or to commit them,
@@ -159,6 +174,14 @@ impl World {
             (writes.clients[&node_id].clone(), format!("tables/{}", plan.id));
         writes.file_count += 1;
         let file_number = writes.file_count;
+        if !is_commit && file_number.is_multiple_of(8) {
+            let (client, command) = (client.clone(), UNACCEPTED_COMMAND.to_owned());
+            let other_plan = WritePlan { id: plan.id ^ 1, command, ..plan.clone() };
+            node.spawn_task(|_| async move {
+                _ = commit_files(&*client, query_id, other_plan, Vec::new()).await;
+                Step::CollectedGarbage
+            });
+        }
         node.spawn_task(|_| async move {
             let outcome: Result<_> = if is_commit {
                 let mut files = BTreeMap::<_, Vec<Row>>::new();
@@ -184,34 +207,45 @@ impl World {
     /// A write is in the catalog once if it has succeeded, never if it has failed, and else at most once.
     pub(crate) fn verify_writes(
         &mut self,
-        manifests: &BTreeMap<shoal_core::QueryId, Manifest>,
+        manifests: &BTreeMap<QueryId, Manifest>,
     ) -> Result<u64, String> {
         let versions = TABLE_NAMES.map(|name| self.list_versions(name)).concat();
+        if versions.iter().any(|it| it.author.as_deref() == Some(UNACCEPTED_COMMAND)) {
+            return Err("a plan has committed under another plan's accept record".to_owned());
+        }
         let mut unknown_count = 0;
         for index in Vec::from_iter((0..self.queries.len()).filter(|it| self.is_write(*it))) {
             let query_id = self.queries[index].id;
             let author = Some(query_id.to_string());
             let commits = Vec::from_iter(versions.iter().filter(|it| it.author == author));
+            if !self.may_have_expired(index) {
+                self.verify_requests(query_id)?;
+            }
             let manifest = manifests.get(&query_id);
             let plan_id = manifest.and_then(|it| it.header.write.as_ref()).map(|it| it.plan_id);
             let plan =
                 plan_id.map(|it| &self.writes.as_ref().expect("the query is a write").plans[&it]);
             let expected_counts = match (manifest.map(|it| &it.outcome), plan.map(|it| &it.change))
             {
+                _ if plan_id.is_some_and(|id| {
+                    self.writes.as_ref().is_some_and(|it| it.copied_plans.contains(&id))
+                }) =>
+                {
+                    0..=0
+                }
                 (Some(Outcome::Failed(Error { kind: ErrorKind::UnknownOutcome, .. })), _) => {
                     unknown_count += 1;
                     0..=1
                 }
                 // A drop also succeeds if another has removed its table.
                 (Some(Outcome::Succeeded(_)), Some(Change::Drop { uuid })) => {
-                    let is_current = |name| {
-                        self.list_versions(name)
-                            .pop()
-                            .is_some_and(|it| it.find_uuid() == Some(uuid))
-                    };
-                    usize::from(TABLE_NAMES.into_iter().any(is_current)) * 2..=1
+                    usize::from(self.has_table(uuid)) * 2..=1
                 }
                 (Some(Outcome::Succeeded(_)), _) => 1..=1,
+                // Nothing shows that the first copy of a refused request applied to a dropped table.
+                (Some(_), Some(Change::UpdateTable { uuid, .. })) if !self.has_table(uuid) => {
+                    0..=usize::from(commits.iter().any(|it| it.is_repeated))
+                }
                 (Some(_), _) => 0..=0,
                 (None, _) => 0..=usize::from(self.may_have_expired(index)),
             };
@@ -225,20 +259,42 @@ impl World {
                     commits.len()
                 ));
             }
-            for Version { files, .. } in commits {
-                if let Some(file) =
-                    files.iter().find(|it| self.objects.get_object(&it.url).is_none())
-                {
-                    return Err(format!(
-                        "write {query_id} has committed {}, which is deleted",
-                        file.url
-                    ));
+            for Version { files, manifest_url, .. } in commits {
+                let mut urls = files.iter().map(|it| &it.url).chain([manifest_url]);
+                if let Some(url) = urls.find(|it| self.objects.get_object(it).is_none()) {
+                    return Err(format!("write {query_id} has committed {url}, which is deleted"));
                 } else if manifest.is_some() {
                     self.verify_result(query_id, Ok(list_rows(files)))?;
                 }
             }
         }
         Ok(unknown_count)
+    }
+
+    /// Each request that was sent has a step of its own.
+    fn verify_requests(&self, query_id: QueryId) -> Result<(), String> {
+        let (author, step_infix) = (query_id.to_string(), format!("{query_id}.step-"));
+        let sent_requests =
+            self.writes.as_ref().expect("the query is a write").sent_requests.lock();
+        let sent_count = sent_requests.iter().filter(|it| **it == author).count();
+        let entries = self.objects.list_directory("results");
+        let steps = entries
+            .iter()
+            .filter(|it| it.key.contains(&step_infix))
+            .filter_map(|it| self.objects.get_object(&it.key));
+        let step_count =
+            steps.filter(|it| String::from_utf8_lossy(it).contains("{\"Request\":")).count();
+        if sent_count > step_count {
+            return Err(format!(
+                "write {query_id} has sent {sent_count} requests, and recorded {step_count}"
+            ));
+        }
+        Ok(())
+    }
+
+    fn has_table(&self, uuid: &str) -> bool {
+        let mut current = TABLE_NAMES.into_iter().filter_map(|name| self.list_versions(name).pop());
+        current.any(|it| it.find_uuid() == Some(uuid))
     }
 
     fn list_versions(&self, name: &str) -> Vec<Version> {
