@@ -41,12 +41,12 @@ end of the stream, a goroutine that waits for the stream's context, or a finaliz
 | Issue an unstored token in `Handshake` and `GetSqlInfo`, and refuse a change by a call without a token | Chosen. 0 of 3,000 sessions lost their upload, against 19 of 900 |
 
 Every ADBC connection now has a token, so a call reads the state only if its statement could name a temporary object. An old session's states are listed,
-since those between the client's token and the last may have expired. A client that has only its first token cannot tell an expired session from an empty one.
+since those between the client's token and the last may have expired. [A marker](bugs/d9-expired-flight-session.md) tells an expired session from an empty one.
 
 ## Odd files
 
 A CSV file was rewritten in 73 ways. Columns in another order than the table's, under a header, were refused only because their types differed: of one type they would have been mixed up, as in PostgreSQL. Quoted empty numbers and lines of spaces were refused.
-All three are read now. A row of only delimiters stays a row of NULLs. Other delimiters and date orders are refused with their line, since a guess could be wrong.
+All three were then read, and the first two [are errors again](bugs/d11-uploads.md). A row of only delimiters stays a row of NULLs. Other delimiters and date orders are refused with their line, since a guess could be wrong.
 
 ## One statement for each row
 

@@ -99,6 +99,8 @@ define_error_kinds! {
     InvalidPower = "2201F",
     /// The bounds or the count of `width_bucket` define no buckets.
     InvalidBuckets = "2201G",
+    /// Text that is not UTF-8, or has a NUL byte.
+    InvalidEncoding = "22021",
     /// An invalid setting, parameter or function argument.
     InvalidParameter = "22023",
     /// An invalid escape of a `LIKE` pattern.

@@ -77,6 +77,15 @@ impl Ledger {
         self.clock.lock().read_time(self.store.get_uptime())
     }
 
+    pub(crate) fn get_wall_time(&self) -> StoreTime {
+        StoreTime::default() + self.store.get_wall_time()
+    }
+
+    /// Returns the later of the store's time and the wall clock's.
+    pub(crate) fn get_latest_time(&self) -> StoreTime {
+        self.get_store_time().max(self.get_wall_time())
+    }
+
     /// Returns the time since `start`, without the forward steps that this node has seen.
     pub(crate) fn measure_elapsed(&self, start: StoreTime) -> Duration {
         self.clock.lock().measure_elapsed(start, self.store.get_uptime())

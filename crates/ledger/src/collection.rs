@@ -5,7 +5,7 @@
 //! Only a manifest without a row in the query log needs a write first, so collection also frees a
 //! store that is full.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -70,7 +70,9 @@ impl Ledger {
             Ok(self.measure_elapsed(entry.modified_at) >= lifetime
                 && self.is_binding_obsolete(&entry.key).await?)
         });
-        manifests.and(files).and(bindings.await).and(self.collect_remnants(local_retention).await)
+        let result = manifests.and(files).and(bindings.await);
+        let result = result.and(self.collect_session_markers().await);
+        result.and(self.collect_remnants(local_retention).await)
     }
 
     async fn collect_periods(
@@ -100,9 +102,8 @@ impl Ledger {
     /// Returns whether the retention has passed since `start` by the store's clock, and since the
     /// end of `period` by the wall clock, so that an error of either only delays a deletion.
     fn has_period_expired(&self, period: Period, start: StoreTime) -> bool {
-        let wall_time = StoreTime::default() + self.store.get_wall_time();
         self.measure_elapsed(start) >= period.get_retention() + DELETION_DELAY
-            && wall_time >= period.get_end() + period.get_retention()
+            && self.measure_wall_elapsed(period.get_end()) >= period.get_retention()
     }
 
     async fn collect_period(
@@ -138,16 +139,25 @@ impl Ledger {
     async fn retain_unused_files(&self, files: &mut Vec<ListEntry>, period: Period) {
         let parse_id = |file: &ListEntry| keys::parse_file_query_id(&file.key);
         let query_ids: BTreeSet<_> = files.iter().filter_map(parse_id).collect();
-        let checks = stream::iter(query_ids).map(|query_id| async move {
+        // Each result has the number of the first session state that is in use, if any file is.
+        let checks = stream::iter(&query_ids - &self.list_held_ids()).map(|query_id| async move {
+            if let Some(lease) = self.read_lease(query_id, period).await.ok()? {
+                return Some((query_id, Some(lease.first_state)));
+            }
             if self.store.get_modification_time(&keys::format_accept(query_id)).await != Ok(None) {
                 return None;
             }
             let manifest_key = keys::format_manifest(query_id);
             let committed_at = self.store.get_modification_time(&manifest_key).await.ok()?;
-            committed_at.is_none_or(|it| self.has_period_expired(period, it)).then_some(query_id)
+            let is_unused = committed_at.is_none_or(|it| self.has_period_expired(period, it));
+            is_unused.then_some((query_id, None))
         });
-        let unused_ids: BTreeSet<_> = checks.buffered(READ_CONCURRENCY).collect().await;
-        files.retain(|file| unused_ids.contains(&parse_id(file)));
+        let checks = checks.buffered(READ_CONCURRENCY).filter_map(std::future::ready);
+        let first_states: BTreeMap<_, _> = checks.collect().await;
+        files.retain(|file| match parse_id(file).and_then(|it| first_states.get(&it)) {
+            Some(Some(first)) => keys::parse_state_number(&file.key).is_some_and(|it| it < *first),
+            check => check.is_some(),
+        });
     }
 
     /// Deletes the garbage of a `directory` whose keys are random and show no expiry. It starts at a
@@ -249,7 +259,8 @@ async fn retain_logged_manifests(
         return result;
     }
     let unlogged_ids = log.list_unlogged(query_ids.clone()).await.unwrap_or(query_ids);
-    let kept_keys: BTreeSet<_> = unlogged_ids.into_iter().map(keys::format_manifest).collect();
+    let list_keys = |id| [keys::format_manifest(id), keys::format_expiry_record(id)];
+    let kept_keys: BTreeSet<_> = unlogged_ids.into_iter().flat_map(list_keys).collect();
     page.retain(|entry| !kept_keys.contains(&entry.key));
     if kept_keys.is_empty() { Ok(()) } else { result }
 }

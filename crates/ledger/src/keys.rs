@@ -5,6 +5,7 @@ use std::time::Duration;
 use shoal_core::{NodeId, QueryId};
 
 use crate::ids::{find_shared_id, list_manifest_ids};
+use crate::wall_clock::WallStep;
 use crate::{ListEntry, Period, StoreTime};
 
 /// Holds the cluster's ID. It is never deleted.
@@ -27,8 +28,12 @@ pub(crate) const CHALLENGES: &str = "challenges";
 pub(crate) const RETENTIONS: &str = "retentions";
 /// Empty objects named after a retention and the start of its latest deleted period.
 pub(crate) const DELETIONS: &str = "deletions";
+/// Empty objects named after the times before and after a forward step of a wall clock.
+pub(crate) const CLOCK_STEPS: &str = "clock-steps";
 /// Empty objects named after column IDs, in one directory for each table and masked name.
 pub(crate) const MASKED_COLUMNS: &str = "masked-columns";
+/// An empty object for each Flight SQL session that has had a state, named after its ID.
+pub(crate) const SESSIONS: &str = "sessions";
 /// Manifests, in one directory for each [`Period`]. Earlier formats have 16, with their files too.
 pub(crate) const RESULTS: &str = "results";
 /// Result files, in one directory for each [`Period`].
@@ -61,6 +66,15 @@ pub(crate) fn format_deletion_mark(period: Period) -> String {
 pub(crate) fn parse_deletion_mark(key: &str) -> Option<(Duration, StoreTime)> {
     let (seconds, micros) = get_file_name(key).split_once('-')?;
     Some((Duration::from_secs(seconds.parse().ok()?), StoreTime(micros.parse().ok()?)))
+}
+
+pub(crate) fn format_clock_step((before, after): WallStep) -> String {
+    format!("{CLOCK_STEPS}/{}-{}", before.0, after.0)
+}
+
+pub(crate) fn parse_clock_step(key: &str) -> Option<WallStep> {
+    let (before, after) = get_file_name(key).split_once('-')?;
+    Some((StoreTime(before.parse().ok()?), StoreTime(after.parse().ok()?)))
 }
 
 pub(crate) fn format_progress_directory(query_id: QueryId) -> String {
@@ -101,6 +115,12 @@ pub(crate) fn format_manifest(query_id: QueryId) -> String {
     format!("{RESULTS}/{period}/{}.manifest", find_shared_id(query_id).unwrap_or(query_id))
 }
 
+const EXPIRY_RECORD_SUFFIX: &str = ".expired";
+
+pub(crate) fn format_expiry_record(query_id: QueryId) -> String {
+    format_manifest(query_id).replace(".manifest", EXPIRY_RECORD_SUFFIX)
+}
+
 pub(crate) const FIRST_WRITE_STEP_SUFFIX: &str = ".step-0";
 
 pub(crate) fn format_write_step(query_id: QueryId, index: usize) -> String {
@@ -116,6 +136,25 @@ pub(crate) fn format_result_file(query_id: QueryId, writer: NodeId, sequence: u6
     format!("{}.{writer}-{sequence}.arrows.zst", format_file_stem(query_id))
 }
 
+pub(crate) fn format_lease(owner_id: QueryId) -> String {
+    format!("{}.lease", format_file_stem(owner_id))
+}
+
+pub(crate) fn format_session_marker(session_id: QueryId) -> String {
+    format!("{SESSIONS}/{session_id}")
+}
+
+/// Returns the start of the keys of a session's states, which end with their numbers.
+pub(crate) fn format_session_prefix(session_id: QueryId) -> String {
+    format!("{}{SESSION_STATE_INFIX}", format_file_stem(session_id))
+}
+
+const SESSION_STATE_INFIX: &str = ".session-";
+
+pub(crate) fn parse_state_number(key: &str) -> Option<u32> {
+    key.rsplit_once(SESSION_STATE_INFIX)?.1.parse().ok()
+}
+
 /// Returns the start of the keys of the query's result files.
 pub(crate) fn format_file_stem(query_id: QueryId) -> String {
     let Some(period) = Period::from_id(query_id) else { return format_legacy_stem(query_id) };
@@ -126,9 +165,10 @@ fn format_legacy_stem(query_id: QueryId) -> String {
     format!("{RESULTS}/{:x}/{query_id}", query_id.0 >> 124)
 }
 
-/// Returns the queries of the manifests among `entries`, which are of a [`Period`].
+/// Returns the queries of the manifests and expiry records among `entries`, which are of a [`Period`].
 pub(crate) fn parse_manifest_ids(entries: &[ListEntry]) -> Vec<QueryId> {
-    let manifests = entries.iter().filter(|entry| entry.key.ends_with(".manifest"));
+    let is_logged = |key: &str| key.ends_with(".manifest") || key.ends_with(EXPIRY_RECORD_SUFFIX);
+    let manifests = entries.iter().filter(|entry| is_logged(&entry.key));
     manifests.filter_map(|it| parse_file_query_id(&it.key)).flat_map(list_manifest_ids).collect()
 }
 
@@ -140,6 +180,10 @@ pub(crate) fn is_ledger_object(ListEntry { key, size_bytes, .. }: &ListEntry) ->
             *size_bytes == 0 && name.split('_').next().and_then(parse_node_id).is_some()
         }
         [RETENTIONS, seconds] => *size_bytes == 0 && seconds.parse::<u64>().is_ok(),
+        [SESSIONS, id] => {
+            *size_bytes == 0 && id.parse().is_ok_and(|it| format_session_marker(it) == *key)
+        }
+        [CLOCK_STEPS, _] => *size_bytes == 0 && parse_clock_step(key).is_some(),
         [DELETIONS, _] => *size_bytes == 0 && parse_deletion_mark(key).is_some(),
         [CHALLENGES, nonce] => *size_bytes == 0 && nonce.parse::<u128>().is_ok(),
         [MASKED_COLUMNS, _, column_id] => *size_bytes == 0 && column_id.parse::<u64>().is_ok(),

@@ -15,6 +15,7 @@ mod clock;
 mod codec;
 mod collection;
 mod deletion_marks;
+mod expired_queries;
 mod file_budget;
 mod full_store;
 mod grants;
@@ -22,6 +23,7 @@ mod idempotency;
 mod identity;
 mod ids;
 mod keys;
+mod leases;
 mod legacy;
 mod members;
 mod orphans;
@@ -37,6 +39,7 @@ mod store;
 mod tests;
 mod unused_files;
 mod views;
+mod wall_clock;
 mod write_fence;
 mod writes;
 
@@ -52,6 +55,7 @@ pub use idempotency::IdempotencyKey;
 pub use identity::{ObjectIdentity, report_copied_write};
 pub use ids::{MAX_SHARED_MANIFESTS, Period, create_query_id, create_shared_ids, parse_log_days};
 pub use keys::CLUSTER as CLUSTER_KEY;
+pub use leases::HeldFiles;
 pub use members::{MAX_CLOCK_SKEW, REGISTRATION_INTERVAL};
 pub use orphans::{Orphan, SweepScope};
 pub use queries::{Lookup, RELEASE_PERIOD, RunningQuery, report_unknown_query};
@@ -66,9 +70,11 @@ pub use writes::{WriteMarker, WriteResolver, WrittenTable};
 
 use crate::clock::StoreClock;
 use crate::file_budget::FileBudget;
+use crate::leases::Leases;
 use crate::orphans::SweptDirectory;
 use crate::requests::HedgedStore;
 use crate::unused_files::WrittenFiles;
+use crate::wall_clock::WallStep;
 use crate::write_fence::WriteFence;
 
 /// One node's client of the ledger.
@@ -76,10 +82,13 @@ pub struct Ledger {
     node_id: NodeId,
     store: HedgedStore,
     clock: Mutex<StoreClock>,
+    /// Sorted.
+    wall_steps: Mutex<Vec<WallStep>>,
     commit_count: AtomicU64,
     commit_error: Mutex<Option<Error>>,
     result_file_count: AtomicU64,
     file_budget: FileBudget,
+    leases: Mutex<Leases>,
     written_files: Mutex<WrittenFiles>,
     /// For the manifests that name result files. Each stays until the query has a manifest.
     result_fences: Mutex<BTreeMap<QueryId, Arc<WriteFence>>>,
@@ -96,10 +105,12 @@ impl Ledger {
             node_id,
             store: HedgedStore::new(store, node_id.0),
             clock: Mutex::default(),
+            wall_steps: Mutex::default(),
             commit_count: AtomicU64::new(0),
             commit_error: Mutex::default(),
             result_file_count: AtomicU64::new(0),
             file_budget: FileBudget::default(),
+            leases: Mutex::default(),
             written_files: Mutex::default(),
             result_fences: Mutex::default(),
             swept_directories: SweptDirectory::create_all(),

@@ -159,7 +159,10 @@ impl Ledger {
         }
         match self.read_manifest(header.query_id).await? {
             Some(manifest) => self.classify_manifest(manifest).await.map(Some),
-            None => self.discard_expired_query(header.query_id).await.map(Some),
+            None => {
+                self.write_expiry_record(header).await?;
+                self.discard_expired_query(header.query_id).await.map(Some)
+            }
         }
     }
 

@@ -10,9 +10,7 @@ use shoal_core::{Error, QueryId, Result};
 
 use crate::codec::{compute_checksum, report_corruption};
 use crate::queries::count_write;
-use crate::{
-    Ledger, MIN_RETENTION, Period, ResultFile, SavedResult, StoreTime, create_query_id, keys,
-};
+use crate::{Ledger, MIN_RETENTION, Period, ResultFile, SavedResult, create_query_id, keys};
 
 /// A result of one chunk up to this size is stored in its manifest, which saves a serial write.
 pub const MAX_INLINE_BYTES: usize = 1 << 20;
@@ -83,7 +81,7 @@ impl Ledger {
         Ok(names.iter().filter_map(|name| Period::parse_name(name)).collect())
     }
 
-    /// Returns the queries of `period` that have a manifest.
+    /// Returns the queries of `period` that have a manifest, or have expired without one.
     pub async fn list_finished_queries(&self, period: Period) -> Result<Vec<QueryId>> {
         let directory = format!("{}/{period}", keys::RESULTS);
         let pages = self.store.list_pages(&directory, String::new());
@@ -99,8 +97,7 @@ impl Ledger {
     /// Returns the ID of a query that starts now. It has the later of the store's time and the wall
     /// clock's, so that an error of either only delays its deletion.
     pub fn create_query_id(&self, random_bits: u64, retention: Duration, log_days: u32) -> QueryId {
-        let wall_time = StoreTime::default() + self.store.get_wall_time();
-        create_query_id(random_bits, self.get_store_time().max(wall_time), retention, log_days)
+        create_query_id(random_bits, self.get_latest_time(), retention, log_days)
     }
 
     /// Returns whether the store has just refused a write for lack of space.
@@ -175,12 +172,17 @@ impl Ledger {
 
     /// Returns the content of `file`, verified against its checksum.
     pub async fn read_result_file(&self, file: &ResultFile) -> Result<Bytes> {
+        let content = self.find_result_file(file).await?;
+        content.ok_or_else(|| report_corruption(&file.key, "it is missing, or has just expired"))
+    }
+
+    /// Like [`Self::read_result_file`], but returns `None` if `file` is missing.
+    pub async fn find_result_file(&self, file: &ResultFile) -> Result<Option<Bytes>> {
         match self.store.get(&file.key, file.byte_count as usize).await? {
-            Some(bytes) if compute_checksum(&bytes) == file.checksum => Ok(bytes),
-            Some(_) => {
+            Some(bytes) if compute_checksum(&bytes) != file.checksum => {
                 Err(report_corruption(&file.key, "it does not match its manifest's checksum"))
             }
-            None => Err(report_corruption(&file.key, "it is missing, or has just expired")),
+            content => Ok(content),
         }
     }
 }

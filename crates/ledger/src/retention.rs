@@ -67,8 +67,8 @@ impl Ledger {
     ) -> bool {
         let committed_at = committed_at.filter(|&time| !header.is_commit_late(time));
         let start = header.accepted_at.max(committed_at.unwrap_or_default());
-        let wall_start = Duration::from_micros(header.priority.accepted_at_micros);
+        let wall_start = StoreTime(header.priority.accepted_at_micros);
         self.measure_elapsed(start) >= period.saturating_add(CLOCK_MARGIN)
-            && self.store.get_wall_time().saturating_sub(wall_start) >= period
+            && self.measure_wall_elapsed(wall_start) >= period
     }
 }

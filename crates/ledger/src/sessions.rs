@@ -1,6 +1,11 @@
-//! The objects of a client's session. They belong to no query, and expire with the period of their ID.
+//! The objects of a Flight SQL session. They belong to no query, and expire with the session's lease.
+//!
+//! A client may know only its first token, which does not show whether the session has had a state. So the
+//! first change also writes a *session marker*, which outlasts the states.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -8,7 +13,12 @@ use futures::future::try_join;
 use shoal_core::{QueryId, Result};
 
 use crate::codec::{decode_record, encode_record};
-use crate::{Ledger, Period, ResultFile, keys};
+use crate::{Ledger, ListEntry, Period, ResultFile, keys};
+
+/// A session without a state counts as expired at this age, because its marker is deleted later.
+const MAX_EMPTY_SESSION_AGE: Duration = Duration::from_hours(365 * 24);
+/// Covers the differences between clocks.
+const MARKER_DELETION_DELAY: Duration = Duration::from_hours(24);
 
 /// A session, and how many of its states a client knows of.
 #[derive(Clone, Copy, Debug)]
@@ -25,32 +35,40 @@ impl SessionVersion {
         Self { state_count: self.state_count.wrapping_add(1), ..self }
     }
 
-    fn format_prefix(self) -> String {
-        format!("{}.session-", keys::format_file_stem(self.session_id))
-    }
-
     /// Returns the key of the last state.
     fn format_key(self) -> String {
-        format!("{}{}", self.format_prefix(), self.state_count)
+        format!("{}{}", keys::format_session_prefix(self.session_id), self.state_count)
     }
 }
 
 impl Ledger {
-    /// Stores the `state` of a session of `user`. Returns `false` if `version` has another.
+    /// Stores the `state` of a session of `user`, whose tables have the files of `owner_ids`. Returns
+    /// `false` if `version` has another. No other call may pass an equal `state`.
     pub async fn create_session_state(
         &self,
         version: SessionVersion,
         user: &str,
-        state: &[u8],
+        (state, owner_ids): (&[u8], BTreeSet<QueryId>),
     ) -> Result<bool> {
+        let write_marker = async {
+            let key = keys::format_session_marker(version.session_id);
+            if version.state_count == 1 { self.store.put(&key, Bytes::new()).await } else { Ok(()) }
+        };
+        // The previous state stays the latest if this one is not created.
+        let previous =
+            SessionVersion { state_count: version.state_count.saturating_sub(1), ..version };
+        try_join(write_marker, self.renew_session(previous, owner_ids)).await?;
         Ok(self.store.create(&version.format_key(), encode_record(&user, state)).await?.is_none())
     }
 
-    /// Returns whether the session is in the first half of its retention, so that none of its
-    /// states or files is close to expiry.
-    pub fn is_recent_session(&self, session_id: QueryId) -> bool {
-        Period::from_id(session_id)
-            .is_some_and(|it| self.get_store_time() < it.get_start() + it.get_retention() / 2)
+    /// Keeps the states from `version` on, and the files of `owner_ids`, for their retention from now.
+    pub async fn renew_session(
+        &self,
+        version: SessionVersion,
+        owner_ids: BTreeSet<QueryId>,
+    ) -> Result<()> {
+        let leases = owner_ids.into_iter().map(|it| (it, 0));
+        self.renew_leases(leases.chain([(version.session_id, version.state_count)]).collect()).await
     }
 
     /// Returns the latest version, which is `known` or a later one, and its state if it has one.
@@ -60,7 +78,8 @@ impl Ledger {
         known: SessionVersion,
         user: &str,
     ) -> Result<Option<(SessionVersion, Option<Bytes>)>> {
-        let mut version = match self.is_recent_session(known.session_id) {
+        let is_recent = self.is_recent_id(known.session_id);
+        let mut version = match is_recent {
             true => known,
             false => self.find_last_session_version(known).await?,
         };
@@ -75,15 +94,42 @@ impl Ledger {
             next_record = read_record(version.create_next()).await?;
         }
         let Some(record) = record else {
-            return Ok((version.state_count == 0).then_some((version, None)));
+            let is_empty = version.state_count == 0
+                && (is_recent || !self.may_have_had_state(version.session_id).await?);
+            return Ok(is_empty.then_some((version, None)));
         };
         let (owner, state): (String, _) = decode_record(&version.format_key(), &record)?;
         Ok((owner == user).then_some((version, Some(state))))
     }
 
+    /// Returns whether a session that has no state may have lost one.
+    async fn may_have_had_state(&self, session_id: QueryId) -> Result<bool> {
+        let Some(period) = Period::from_id(session_id) else { return Ok(true) };
+        let (key, now) = (keys::format_session_marker(session_id), self.get_latest_time());
+        if now >= period.get_start() + MAX_EMPTY_SESSION_AGE {
+            return Ok(true);
+        }
+        // A younger marker belongs to a first change that is still running, or has failed.
+        let marked_at = self.store.get_modification_time(&key).await?;
+        let min_age = period.get_retention() / 2;
+        Ok(marked_at
+            .is_some_and(|it| self.get_store_time() >= it + min_age || self.is_in_future(it)))
+    }
+
+    pub(crate) async fn collect_session_markers(&self) -> Result<()> {
+        let lifetime = MAX_EMPTY_SESSION_AGE + MARKER_DELETION_DELAY;
+        let is_garbage = async |marker: ListEntry| {
+            let period = keys::parse_query_id(&marker.key).and_then(Period::from_id);
+            let now = self.get_store_time().min(self.get_wall_time());
+            Ok(period.is_none_or(|it| now >= it.get_start() + lifetime))
+        };
+        self.collect_by_sampling(keys::SESSIONS, is_garbage).await
+    }
+
     /// Lists the states, because those between `known` and the last may have expired.
     async fn find_last_session_version(&self, known: SessionVersion) -> Result<SessionVersion> {
-        let (prefix, mut state_count) = (known.format_prefix(), known.state_count);
+        let (prefix, mut state_count) =
+            (keys::format_session_prefix(known.session_id), known.state_count);
         let (directory, _) = prefix.rsplit_once('/').expect("a file stem has a directory");
         let mut pages = pin!(self.store.list_pages(directory, prefix.clone()));
         while let Some(page) = pages.try_next().await? {

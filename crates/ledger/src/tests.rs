@@ -11,6 +11,9 @@ use futures::executor::block_on;
 use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, NodeId, Priority, QueryId, Result, WorkloadClass};
 
+mod leases;
+mod wall_clock;
+
 use crate::codec::encode_record;
 use crate::*;
 
@@ -25,6 +28,8 @@ struct World {
     true_time: Duration,
     /// How far the store's clock is ahead.
     store_offset: Duration,
+    /// How far the wall clocks are ahead.
+    wall_offset: Duration,
     is_full: bool,
     is_full_until_deletion: bool,
     are_creates_stalled: bool,
@@ -128,11 +133,12 @@ impl RecordStore for TestStore {
     }
 
     fn get_uptime(&self) -> Duration {
-        self.get_wall_time() - 1000 * DAY
+        self.world.lock().true_time - *self.suspended_time.lock() - 1000 * DAY
     }
 
     fn get_wall_time(&self) -> Duration {
-        self.world.lock().true_time - *self.suspended_time.lock()
+        let wall_offset = self.world.lock().wall_offset;
+        self.get_uptime() + 1000 * DAY + wall_offset
     }
 
     async fn sleep(&self, _: Duration) {

@@ -22,6 +22,8 @@ use crate::query_log::{APPEND_TIMEOUT, WRITE_INTERVAL};
 const FIRST_RECOVERY_DELAY: Duration = Duration::from_secs(2);
 /// Exceeds the time in which gossip removes a crashed node, whose replicas have all its figures.
 const COMPARISON_DELAY: Duration = Duration::from_secs(30);
+/// Exceeds the error of a node's estimate of the store's clock.
+const CLOCK_TOLERANCE: Duration = Duration::from_secs(5);
 const CURSOR_NAME: &str = "_cursor";
 const FORMAT_2_SPOOL_DIRECTORY: &str = "_spool";
 /// A spool of format 2 of this age has no node of that format left to recover it.
@@ -76,19 +78,23 @@ impl QueryLog {
         let stored = self.manifests.files.read_file(&path).await?;
         let cursor: Option<Cursor> = stored.and_then(|it| postcard::from_bytes(&it).ok());
         let cursor = cursor.unwrap_or_default();
-        let limit = (self.monitor.history.get_store_time)() - COMPARISON_DELAY;
+        let now = (self.monitor.history.get_store_time)();
+        let limit = now - COMPARISON_DELAY;
         // The store's clock may have stepped back.
         let since = cursor.compared_until.min(limit);
         // A query that ends between the two listings is in both.
         let mut running_ids = self.manifests.ledger.list_active_queries().await?;
         running_ids.retain(|&id| Period::from_id(id).is_some_and(|it| it.get_end() <= limit));
         let mut periods = self.manifests.ledger.list_periods().await?;
+        // A node whose clock is ahead fills these, and may crash long before they end.
+        let future_periods = periods.extract_if(.., |it| it.get_start() > now + CLOCK_TOLERANCE);
+        let future_periods = Vec::from_iter(future_periods);
         periods.retain(|period| since < period.get_end() && period.get_end() <= limit);
 
         let still_running: HashSet<_> = running_ids.iter().collect();
         let ended_ids = cursor.running_ids.iter().filter(|id| !still_running.contains(id));
         let mut result = self.log_queries(ended_ids.copied().collect()).await;
-        for &period in &periods {
+        for &period in periods.iter().chain(&future_periods) {
             let query_ids = self.manifests.ledger.list_finished_queries(period).await?;
             result = result.and(self.log_queries(query_ids).await);
         }

@@ -45,7 +45,7 @@ pub trait LogLedger: Send + Sync {
     /// See [`Ledger::list_finished_queries`].
     async fn list_finished_queries(&self, period: Period) -> Result<Vec<QueryId>>;
 
-    /// See [`Ledger::read_manifest`].
+    /// See [`Ledger::read_logged_outcome`].
     async fn read_manifest(&self, query_id: QueryId) -> Result<Option<(Manifest, StoreTime)>>;
 }
 
@@ -64,7 +64,7 @@ impl LogLedger for Ledger {
     }
 
     async fn read_manifest(&self, query_id: QueryId) -> Result<Option<(Manifest, StoreTime)>> {
-        Ledger::read_manifest(self, query_id).await
+        Ledger::read_logged_outcome(self, query_id).await
     }
 }
 

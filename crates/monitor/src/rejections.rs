@@ -14,9 +14,11 @@ use crate::replicas::list_successors;
 use crate::{Monitor, StatementTrace};
 
 /// The longest that an error waits for a second copy of its record.
-const COPY_TIMEOUT: Duration = Duration::from_millis(100);
+const COPY_TIMEOUT: Duration = Duration::from_secs(1);
 /// If no peer has the record after this time, it is also written to the store.
 const SPOOL_DELAY: Duration = Duration::from_millis(10);
+/// The same for a refusal, so that an overload, which delays peers, causes few writes.
+const REFUSAL_SPOOL_DELAY: Duration = Duration::from_millis(200);
 /// The minimum interval between two log lines for one SQLSTATE.
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -41,26 +43,31 @@ pub struct Rejection<'a> {
 }
 
 impl Monitor {
-    /// Adds a statement that has just failed at this node. Unless the error is the busy error, it
-    /// returns once a peer or the store has the record, or after 100 ms.
+    /// Adds a statement that has just failed at this node. It returns once a peer or the store has
+    /// the record, or after a second.
     pub async fn record_rejection(
         &self,
         rejection: &Rejection<'_>,
         trace: Option<&StatementTrace>,
     ) {
         let record = self.history.add_rejection(rejection, trace);
-        if rejection.error.kind == ErrorKind::Busy || record.log_retention_days == 0 {
+        if record.log_retention_days == 0 {
             return;
         }
+        let (peer_count, spool_delay) = match rejection.error.kind {
+            ErrorKind::Busy => (1, REFUSAL_SPOOL_DELAY),
+            _ => (usize::MAX, SPOOL_DELAY),
+        };
         let (request, members) = (Request::StoreUnlogged(Arc::new(record)), self.list_member_ids());
         let copies: FuturesUnordered<_> = list_successors(&members, self.history.get_node_id())
+            .take(peer_count)
             .map(|peer| self.ask_member::<()>(peer, &request))
             .collect();
         let (has_peers, (_, end_sequence)) =
             (!copies.is_empty(), self.history.list_unlogged(u64::MAX));
         let write_spool = async {
             if has_peers {
-                sleep(SPOOL_DELAY).await;
+                sleep(spool_delay).await;
             }
             self.history.spool_request.notify_one();
             _ = self.history.spooled_end.subscribe().wait_for(|&end| end >= end_sequence).await;

@@ -620,11 +620,14 @@ async fn spool_of_format_2_adds_only_the_rows_that_no_file_has() {
 
 #[tokio::test(start_paused = true)]
 async fn rejected_statement_survives_a_crash_right_after_its_error() {
-    for has_peer in [true, false] {
+    let kinds = [(ErrorKind::Unsupported, 100), (ErrorKind::Busy, 300)];
+    for (has_peer, (kind, max_millis)) in
+        [true, false].into_iter().flat_map(|it| kinds.map(|kind| (it, kind)))
+    {
         let cluster = TestCluster::start(2);
         cluster.paused.lock().extend((!has_peer).then_some(NodeId(1)));
         let writer = tokio::spawn(cluster.create_log(0).run_writer());
-        assert!(cluster.reject_statement(0, ErrorKind::Unsupported).await.as_millis() < 100);
+        assert!(cluster.reject_statement(0, kind).await.as_millis() < max_millis);
 
         writer.abort();
         *cluster.departed.lock() = [NodeId(0)].into();
@@ -632,7 +635,7 @@ async fn rejected_statement_survives_a_crash_right_after_its_error() {
         sleep(3 * WRITE_INTERVAL).await;
         assert_eq!(cluster.read_logged_ids().await.len(), 1);
         cluster.paused.lock().insert(NodeId(1));
-        assert_eq!(cluster.reject_statement(0, ErrorKind::Unsupported).await.as_millis(), 100);
+        assert_eq!(cluster.reject_statement(0, kind).await.as_millis(), 1000);
     }
 }
 

@@ -184,7 +184,10 @@ impl Node {
         let memory_guard = start_memory_guard(&options, &scan, &executor, crash_markers)
             .map_err(report_failure)?;
         start_memory_fluctuation(&scan, options.get_scan_cache_bytes()).map_err(report_failure)?;
-        ledger.measure_listings().await;
+        if let ((), Err(error)) = tokio::join!(ledger.measure_listings(), ledger.load_wall_steps())
+        {
+            tracing::warn!(%error, "cannot read the steps of other nodes' clocks from the ledger");
+        }
         let seeds = Arc::new(SeedVerifier::new(Arc::clone(&ledger)));
         cluster.set_introduction_handler(seeds.clone());
         let clock = Arc::clone(&ledger);
@@ -316,6 +319,8 @@ impl Node {
             move |driver, query_id| Arc::clone(&forwarder).fence_result(driver, query_id);
         tasks.spawn(Arc::clone(&ledger).delete_unused_files(fail_query, fence_driver).map(Ok));
         tasks.spawn(Arc::clone(&ledger).maintain_reserved_space().map(Ok));
+        tasks.spawn(Arc::clone(&ledger).maintain_leases().map(Ok));
+        tasks.spawn(Arc::clone(&ledger).record_wall_steps().map(Ok));
         tasks.spawn(result_index.run_replication().map(Ok));
         tasks.spawn(sharing.serve_followers(followers).map(Ok));
         tasks.spawn(store_access.run_checks().map(Ok));

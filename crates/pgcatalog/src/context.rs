@@ -227,10 +227,9 @@ impl Context {
     /// Returns the OID of the table that an unqualified `name` denotes.
     fn find_unqualified_table(&self, name: &str) -> Result<Option<i64>> {
         let tables = self.get_tables()?;
-        let mut path = [TEMPORARY_NAMESPACE, PG_CATALOG]
-            .map(String::from)
-            .into_iter()
-            .chain(self.session.get_search_path());
+        let listed = self.session.get_search_path();
+        let implicit = [TEMPORARY_NAMESPACE, PG_CATALOG].map(String::from);
+        let mut path = implicit.into_iter().filter(|it| !listed.contains(it)).chain(listed.clone());
         Ok(path.find_map(|namespace| tables.oids.get(&(namespace, name.to_owned())).copied()))
     }
 

@@ -1,5 +1,7 @@
 //! What the protocols with sessions need for temporary objects and uploads.
 
+use std::collections::BTreeSet;
+
 use arrow::datatypes::SchemaRef;
 use arrow::record_batch::RecordBatch;
 use async_trait::async_trait;
@@ -7,7 +9,7 @@ use datafusion::sql::sqlparser::ast::SetExpr;
 use futures::stream::BoxStream;
 use shoal_core::{Error, ErrorKind, QueryId, Result};
 use shoal_sql::{
-    Session, TemporaryObject, TemporaryObjects, UPLOAD_TABLE, WriteAction, WriteEffect,
+    Query, Session, TemporaryObject, TemporaryObjects, UPLOAD_TABLE, WriteAction, WriteEffect,
 };
 
 use crate::{QueryRequest, QueryService};
@@ -33,11 +35,8 @@ pub trait WriteService: Send + Sync {
     /// [`StagedWrite`](shoal_sql::StagedWrite), which has none of its rows yet.
     async fn stage_write(&self, request: QueryRequest) -> Result<TemporaryObjects>;
 
-    /// Returns `objects` with new copies of the files that would soon expire, if there are any.
-    async fn renew_temporary_objects(
-        &self,
-        objects: &TemporaryObjects,
-    ) -> Result<Option<TemporaryObjects>>;
+    /// Returns those names of [`Session::list_shadowing_names`] that a table or view has.
+    async fn find_shadowed_names(&self, request: QueryRequest) -> Result<BTreeSet<String>>;
 
     /// Returns the columns that the `INSERT` of `request` fills.
     async fn describe_upload(&self, request: QueryRequest) -> Result<SchemaRef>;
@@ -55,7 +54,7 @@ pub trait WriteService: Send + Sync {
     /// Returns the token of a new session. Nothing is stored until [`Self::save_session`].
     fn create_session_token(&self) -> String;
 
-    /// Returns whether the session of `token` is too recent for [`Self::renew_temporary_objects`].
+    /// Returns whether the session of `token` is so recent that its objects need no renewal.
     fn is_recent_session(&self, token: &str) -> bool;
 
     /// Stores the objects of `session` in place of those of `token`, which must be the latest. Returns the
@@ -63,6 +62,7 @@ pub trait WriteService: Send + Sync {
     async fn save_session(&self, session: &Session, token: &str) -> Result<String>;
 
     /// Returns the latest token of the session of `token`, which must be that of `user`, and its objects.
+    /// It renews those unless the session is recent.
     async fn load_session(&self, user: &str, token: &str) -> Result<(String, TemporaryObjects)>;
 }
 
@@ -101,6 +101,19 @@ impl QueryRequest {
         self.session.set_temporary_objects(objects);
         Ok(self)
     }
+}
+
+/// Returns the value for [`Session::set_shadowed_names`].
+pub(crate) async fn find_shadowed_names(
+    service: &dyn QueryService,
+    session: &Session,
+    query: &Query,
+) -> Result<BTreeSet<String>> {
+    if session.list_shadowing_names(query).is_empty() {
+        return Ok(BTreeSet::new());
+    }
+    let request = QueryRequest::new(session.clone(), query.clone(), Vec::new());
+    service.get_write_service()?.find_shadowed_names(request).await
 }
 
 /// Deletes `upload` after its statement, unless an `error` leaves it open whether that still runs.

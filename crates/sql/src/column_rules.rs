@@ -29,6 +29,11 @@ pub enum ColumnRule {
     ExactNumeric,
     /// A computed `numeric`, which is rounded as it is for an Arrow client.
     RoundedNumeric,
+    /// Whether an expression in a new table's select list fixes the scale of a `numeric`, as a cast to
+    /// `numeric(p, s)` does. No column stores this rule.
+    FixedScale(bool),
+    /// `jsonb`, which is stored as text. Its binary format begins with a version byte.
+    Jsonb,
 }
 
 impl ColumnRule {
@@ -49,7 +54,10 @@ impl ColumnRule {
                 precision < MAX_TIME_PRECISION
                     && matches!(kind, Kind::Time | Kind::Timestamp | Kind::TimestampTz)
             }
-            Self::CharLength(_) => kind == Kind::Text && !field.data_type().is_nested(),
+            Self::FixedScale(_) => false,
+            Self::CharLength(_) | Self::Jsonb => {
+                kind == Kind::Text && !field.data_type().is_nested()
+            }
             Self::ExactNumeric | Self::RoundedNumeric => kind.is_numeric(),
         };
         if is_applicable {
@@ -108,8 +116,13 @@ impl ColumnRule {
                 _ => 1,
             })),
             Name::Numeric(digits) | Name::Decimal(digits) | Name::Dec(digits) => {
-                (*digits == ExactNumberInfo::None).then_some(Self::ExactNumeric)
+                Some(if *digits == ExactNumberInfo::None {
+                    Self::ExactNumeric
+                } else {
+                    Self::FixedScale(true)
+                })
             }
+            Name::JSONB => Some(Self::Jsonb),
             _ => None,
         }
     }
@@ -125,10 +138,20 @@ pub(crate) fn list_column_rules(tree: &ast::Query) -> Vec<Option<ColumnRule>> {
         }
         _ => None,
     });
-    let find_rule = |expr: &ast::Expr| {
-        let ast::Expr::Cast { expr, data_type, .. } = expr else { return None };
-        let is_null = matches!(&**expr, ast::Expr::Value(it) if it.value == ast::Value::Null);
-        ColumnRule::from_type_name(data_type).filter(|rule| is_null || !rule.is_numeric())
+    let find_rule = |mut expr: &ast::Expr| {
+        while let ast::Expr::Nested(inner) = expr {
+            expr = inner;
+        }
+        let rule = match expr {
+            ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_) => return None,
+            ast::Expr::Cast { expr, data_type, .. } => {
+                let is_null =
+                    matches!(&**expr, ast::Expr::Value(it) if it.value == ast::Value::Null);
+                ColumnRule::from_type_name(data_type).filter(|rule| is_null || !rule.is_numeric())
+            }
+            _ => None,
+        };
+        rule.or(Some(ColumnRule::FixedScale(false)))
     };
     exprs.map(find_rule).collect()
 }

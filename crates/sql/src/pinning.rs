@@ -109,10 +109,11 @@ impl Scope {
 impl Pinner<'_> {
     async fn pin_query(&self, query: &Query, scope: Scope) -> Result<TableSources> {
         let (mut mentions, tables) = (Vec::new(), self.qualify_temporary_names(query, &scope));
-        let search_path = match &scope.temporary_view {
+        let mut search_path = match &scope.temporary_view {
             Some(view) => view.search_path.clone(),
             None => self.session.get_search_path(),
         };
+        search_path.retain(|it| it != TEMPORARY_NAMESPACE);
         for mention in tables.iter() {
             let catalog = match &mention.database {
                 _ if mention.is_saved_relation() => None,
@@ -172,14 +173,22 @@ impl Pinner<'_> {
     ) -> Cow<'a, [TableMention]> {
         let mut tables = Cow::from(&query.parsed.tables);
         for (index, mention) in query.parsed.tables.iter().enumerate() {
-            let is_temporary = match &scope.temporary_view {
-                Some(view) => view.temporary_names.contains(&mention.name),
-                None => self.session.find_temporary_object(&mention.name).is_some(),
+            let namespace = mention.namespace.as_ref().or(scope.namespace.as_ref());
+            let name = match (&scope.temporary_view, namespace.map(String::as_str)) {
+                (Some(view), None | Some(TEMPORARY_NAMESPACE)) => {
+                    view.find_current_name(&mention.name)
+                }
+                (None, None) => {
+                    Some(&*mention.name).filter(|it| self.session.is_temporary_name(it))
+                }
+                _ => None,
             };
             if mention.is_target && query.target_namespace.is_some() {
                 tables.to_mut()[index].namespace = query.target_namespace.clone();
-            } else if is_temporary && mention.namespace.is_none() && scope.namespace.is_none() {
-                tables.to_mut()[index].namespace = Some(TEMPORARY_NAMESPACE.to_owned());
+            } else if let Some(name) = name {
+                let table = &mut tables.to_mut()[index];
+                (table.namespace, table.name) =
+                    (Some(TEMPORARY_NAMESPACE.to_owned()), name.to_owned());
             }
         }
         tables

@@ -39,6 +39,7 @@ pub(crate) fn format_column_rules(
 ) -> Option<String> {
     let rules = columns.iter().enumerate().filter_map(|(index, column)| {
         let declared = definition.column_rules.get(index).copied().flatten();
+        let declared = declared.filter(|it| !matches!(it, ColumnRule::FixedScale(_)));
         let computed = (*column.data_type() == NUMERIC).then_some(ColumnRule::RoundedNumeric);
         Some((schema["fields"][index]["id"].to_string(), json!(declared.or(computed)?)))
     });

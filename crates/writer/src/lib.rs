@@ -45,6 +45,7 @@ pub use operators::create_result_schema;
 pub use planning::{PreparedWrite, SourceColumns};
 pub use temporary::{
     InsertionShape, RowSource, SavedRows, SavedTable, apply_temporary_write, define_columns,
+    remove_computed_scales,
 };
 
 /// One node's part in all writes.

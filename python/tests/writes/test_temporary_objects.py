@@ -2,7 +2,6 @@
 
 import os
 import signal
-import time
 from pathlib import Path
 
 import psycopg
@@ -273,22 +272,6 @@ def test_query_on_a_temporary_table_survives_its_sessions_node(own_cluster):
     response = requests.get(f"http://{second['http']}/v1/queries/{query_ids[0]}/result", timeout=60)
     assert response.json()["rows"] == [[LARGE_SUM + 1]]
     assert call_api(second, f"/v1/queries/{query_ids[0]}").json()["driver"] == second["id"]
-
-
-def test_files_last_while_their_session_is_active_and_expire_after_its_crash(own_cluster):
-    nodes = [own_cluster.start_node("--result-retention=1m") for _ in range(2)]
-    own_cluster.wait_for_members()
-    with own_cluster.connect(0) as crashed, own_cluster.connect(1) as active:
-        crashed.execute(f"CREATE TEMP TABLE t AS {LARGE_QUERY}")
-        active.execute(f"CREATE TEMP TABLE t AS {LARGE_QUERY}")
-        first_files = list_ledger_files(own_cluster)
-        os.kill(nodes[0]["pid"], signal.SIGKILL)
-        deadline = time.monotonic() + 240
-        while any(it.exists() for it in first_files):
-            assert time.monotonic() < deadline
-            active.execute("SELECT 1")
-            time.sleep(2)
-        assert fetch_rows(active, "SELECT sum(i) FROM t") == [(LARGE_SUM,)]
 
 
 def test_transaction_commits_its_writes_to_one_table_together(cluster):

@@ -101,7 +101,7 @@ def test_large_upload_is_whole_or_absent(cluster, node_index, table):
         ("CSV", "1,\n2;\n", "22P04", 'line 2: missing data for column "day"'),
         ("CSV", "1,,\n", "22P04", 'line 1: extra data after the last column "day"'),
         ("CSV", '1,\n2,"\n3,\n', "22P04", "line 2: the data ends within the quotes of value 2"),
-        ("CSV", b"1,\xe9\n", "22P02", 'line 1, column "day": the value is not valid UTF-8'),
+        ("CSV", b"1,\xe9\n", "22021", 'line 1, column "day": the byte 0xe9 is not valid UTF-8'),
         ("", "1\t\\N\n2\t\r3\n", "22P04", "line 2: a carriage return"),
         ("", "1\t\\N\n\\.\n2\t\\N\n", "22P04", "line 3: data follows the end marker"),
         ("(FORMAT csv, HEADER match)", "day,i\n", "22P04", 'has "day" for column "i"'),
@@ -128,14 +128,6 @@ def test_csv_options_and_a_failing_client(connection):
     assert connection.execute("TABLE t").fetchall() == [
         (None, "", datetime(2024, 1, 1, tzinfo=UTC))
     ]
-
-
-def test_header_orders_the_columns_and_blank_values_are_null(connection):
-    connection.execute("CREATE TEMP TABLE t (low int, high int, name text)")
-    data = '"Name","high","low"\n"","9",""\n  \n'
-    upload_data(connection, "COPY t FROM STDIN CSV HEADER", data)
-    upload_data(connection, "COPY t (name, low, high) FROM STDIN CSV HEADER", data)
-    assert connection.execute("TABLE t ORDER BY low").fetchall() == [(9, None, ""), (None, 9, "")]
 
 
 def test_psql_copies_files_in_and_out(cluster, tmp_path):

@@ -94,6 +94,7 @@ pub(crate) struct EncodedRequest {
     parameters: Vec<u8>,
     idempotency_key: Option<String>,
     temporary_objects: Option<TemporaryObjects>,
+    shadowed_names: Vec<String>,
 }
 
 /// Records are in the ledger's encoding.
@@ -614,6 +615,7 @@ impl EncodedRequest {
             parameters: encode_parameters(parameters).map_err(convert_error)?,
             idempotency_key: idempotency_key.clone(),
             temporary_objects: session.get_temporary_objects().ok().cloned(),
+            shadowed_names: session.get_shadowed_names().iter().cloned().collect(),
         })
     }
 
@@ -623,6 +625,7 @@ impl EncodedRequest {
         session.set_start_times(Some(StartTimes { transaction, statement }));
         if let Some(objects) = self.temporary_objects {
             session.set_temporary_objects(objects);
+            session.set_shadowed_names(self.shadowed_names.into_iter().collect());
         }
         for (name, value) in &self.settings {
             session.set(name, value)?;

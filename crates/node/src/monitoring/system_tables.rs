@@ -17,6 +17,7 @@ use shoal_monitor::{
 use shoal_sql::Session;
 use shoal_storage::Storage;
 
+use super::padded_table::add_missing_columns;
 use crate::{NodeOptions, VirtualTable, VirtualTables};
 
 const NAMESPACE: &str = "system";
@@ -113,7 +114,7 @@ impl VirtualTable for SystemTable {
             return Err(Error::new(ErrorKind::PermissionDenied, message));
         }
         match ledger.load_table(NAMESPACE, QUERY_LOG_NAME, TableVersion::Current).await {
-            Ok(table) => Ok(Some(table)),
+            Ok(table) => Ok(Some(add_missing_columns(table, &self.get_schema()))),
             Err(error) if error.kind == ErrorKind::UndefinedTable => Ok(None),
             Err(error) => Err(error),
         }

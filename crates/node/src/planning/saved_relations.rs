@@ -39,7 +39,7 @@ impl SavedRelations {
                 if let Some(view) = convert_view(object) {
                     return Ok((Relation::View(view.into()), Vec::new()));
                 }
-                (object.schema.clone(), self.load_rows(session, &name.name, object)?)
+                (object.schema.clone(), load_rows(session, object)?)
             }
             (false, _) => {
                 let message = format!("the temporary table {:?} has no snapshots", name.name);
@@ -49,25 +49,6 @@ impl SavedRelations {
         let sources = rows.sources.clone();
         let table = SavedTable { name: name.name.clone(), schema, rows };
         Ok((Relation::Table(Arc::new(table)), sources))
-    }
-
-    fn load_rows(
-        &self,
-        session: &Session,
-        name: &str,
-        table: &TemporaryObject,
-    ) -> Result<SavedRows> {
-        let rows = SavedRows::from_object(table)?;
-        for RowSource { tables, listing_grants } in &rows.sources {
-            session.get_grants().check_required(&listing_grants.clone().with_tables(tables))?;
-        }
-        if rows.get_expiry().is_some_and(|it| it <= self.ledger.get_store_time()) {
-            let message = format!(
-                "the rows of the temporary table {name:?} have expired, because its session was idle for too much of --result-retention: drop it and create it again"
-            );
-            return Err(Error::new(ErrorKind::MissingFile, message));
-        }
-        Ok(rows)
     }
 
     /// Applies the checks of a reattachment, and returns the saved error of a query that failed.
@@ -89,6 +70,14 @@ impl SavedRelations {
         }
         Ok(rows)
     }
+}
+
+fn load_rows(session: &Session, table: &TemporaryObject) -> Result<SavedRows> {
+    let rows = SavedRows::from_object(table)?;
+    for RowSource { tables, listing_grants } in &rows.sources {
+        session.get_grants().check_required(&listing_grants.clone().with_tables(tables))?;
+    }
+    Ok(rows)
 }
 
 fn convert_view(object: &TemporaryObject) -> Option<View> {

@@ -1,5 +1,6 @@
 //! Plans a statement that fills a temporary table. It is a query whose result has the table's columns.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
 use arrow::compute::concat_batches;
@@ -8,13 +9,13 @@ use datafusion::execution::TaskContext;
 use datafusion::physical_plan::ExecutionPlanProperties;
 use datafusion::physical_plan::common::collect;
 use datafusion::scalar::ScalarValue;
-use shoal_core::{Error, Result};
+use shoal_core::{Error, ErrorKind, Result, TableVersion};
 use shoal_server::QueryRequest;
 use shoal_sql::{
-    PlannedQuery, Query, STAGED_TABLE, Session, Write, WriteAction, WriteEffect, convert_error,
-    create_session_config, create_task_context,
+    PlannedQuery, Query, STAGED_TABLE, Session, TableName, TableResolver, Write, WriteAction,
+    WriteEffect, convert_error, create_session_config, create_task_context,
 };
-use shoal_writer::{InsertionShape, SavedRows, define_columns};
+use shoal_writer::{InsertionShape, SavedRows, define_columns, remove_computed_scales};
 
 use super::QueryPlanner;
 use super::resolver::SnapshotRecorder;
@@ -42,7 +43,7 @@ impl QueryPlanner {
             }
             _ => {
                 let source = self.describe_source(session, query, parameters, tables).await?;
-                let schema = define_columns(&source, Some(write))?;
+                let schema = define_columns(&remove_computed_scales(source, write), Some(write))?;
                 InsertionShape::new(schema, &[], query.get_dialect())?
             }
         };
@@ -50,6 +51,27 @@ impl QueryPlanner {
         let rows = self.sql.plan(session, &query, parameters, tables).await?.plan;
         let (plan, schema) = shape.create_plan(rows)?;
         Ok(PlannedQuery { plan, schema })
+    }
+
+    /// Returns the temporary objects that other tables hide from the statement of a request.
+    pub(crate) async fn find_shadowed_names(
+        &self,
+        QueryRequest { session, query, .. }: &QueryRequest,
+    ) -> Result<BTreeSet<String>> {
+        let tables = SnapshotRecorder::new(&self.tables, &self.system_catalog, session);
+        let mut names = BTreeSet::new();
+        for (namespace, name) in session.list_shadowing_names(query) {
+            let table = TableName { namespace, name, version: TableVersion::Current };
+            let may_write =
+                session.get_grants().check_write(&table.namespace, Some(&table.name)).is_ok();
+            match tables.resolve_table(&table).await {
+                Ok(_) => _ = names.insert(table.name),
+                Err(error) if error.kind == ErrorKind::UndefinedTable => {}
+                Err(_) if tables.is_hidden(&table) && !may_write => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(names)
     }
 
     /// Computes the rows of an `INSERT` into a temporary table, which must read no table.

@@ -1,5 +1,6 @@
 //! What the client protocols call for temporary objects and uploads.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -8,10 +9,10 @@ use async_trait::async_trait;
 use bytesize::ByteSize;
 use futures::stream::BoxStream;
 use shoal_core::{Error, ErrorKind, QueryId, Result};
-use shoal_ledger::{MAX_CLOCK_SKEW, Period, SessionVersion, StoreTime};
+use shoal_ledger::{MAX_CLOCK_SKEW, Period, SessionVersion};
 use shoal_server::{QueryRequest, WriteService};
 use shoal_sql::{OnCommit, Session, TemporaryObject, TemporaryObjects, WriteAction};
-use shoal_writer::{SavedRows, apply_temporary_write, define_columns};
+use shoal_writer::{SavedRows, apply_temporary_write, define_columns, remove_computed_scales};
 
 use crate::forwarding::queries::{decode_value, encode_value};
 use crate::submission::service::NodeService;
@@ -48,7 +49,10 @@ impl WriteService for NodeService {
             WriteAction::CreateTable { .. } | WriteAction::CreateView { .. } => {
                 let planner = Arc::clone(&self.planner);
                 let describe = |request| async move { planner.describe_new_object(&request).await };
-                self.run_planning(request.clone(), describe).await?
+                remove_computed_scales(
+                    self.run_planning(request.clone(), describe).await?,
+                    target.1,
+                )
             }
             _ => Arc::new(Schema::empty()),
         };
@@ -72,22 +76,10 @@ impl WriteService for NodeService {
             .await
     }
 
-    async fn renew_temporary_objects(
-        &self,
-        objects: &TemporaryObjects,
-    ) -> Result<Option<TemporaryObjects>> {
-        let (now, mut renewed) = (self.ledger.get_store_time(), None);
-        for (name, object) in objects.list_objects() {
-            let Some(table) = object.get_table() else { continue };
-            let expires_at = table.expires_at_micros.map(StoreTime);
-            if expires_at.is_some_and(|it| now < it && it < now + self.result_retention / 2) {
-                let mut rows = SavedRows::from_object(object)?;
-                rows.renew_files(&self.ledger, self.create_query_id()).await?;
-                let object = rows.create_object(object.schema.clone(), table.on_commit)?;
-                renewed.get_or_insert_with(|| objects.clone()).insert_object(name, object);
-            }
-        }
-        Ok(renewed)
+    async fn find_shadowed_names(&self, request: QueryRequest) -> Result<BTreeSet<String>> {
+        let planner = Arc::clone(&self.planner);
+        let find = |request| async move { planner.find_shadowed_names(&request).await };
+        self.run_planning(request, find).await
     }
 
     async fn describe_upload(&self, request: QueryRequest) -> Result<SchemaRef> {
@@ -121,7 +113,7 @@ impl WriteService for NodeService {
     }
 
     fn is_recent_session(&self, token: &str) -> bool {
-        parse_token(token).is_ok_and(|it| self.ledger.is_recent_session(it.session_id))
+        parse_token(token).is_ok_and(|it| self.ledger.is_recent_id(it.session_id))
     }
 
     async fn save_session(&self, session: &Session, token: &str) -> Result<String> {
@@ -134,8 +126,11 @@ impl WriteService for NodeService {
             let message = format!("session {token} outlasts --result-retention: connect again");
             return Err(Error::new(ErrorKind::InvalidParameter, message));
         }
-        let state = encode_value(session.get_temporary_objects()?);
-        if !self.ledger.create_session_state(version, session.get_user(), &state).await? {
+        let objects = session.get_temporary_objects()?;
+        // The ID distinguishes equal changes of concurrent calls. Readers decode only `objects`.
+        let state = encode_value(&(objects, self.create_query_id()));
+        let content = (&state[..], list_owner_ids(objects)?);
+        if !self.ledger.create_session_state(version, session.get_user(), content).await? {
             let message = "another call has changed the session's temporary objects meanwhile";
             return Err(Error::new(ErrorKind::WriteConflict, message));
         }
@@ -150,9 +145,24 @@ impl WriteService for NodeService {
             );
             Error::new(ErrorKind::UnknownQuery, message)
         })?;
-        let objects = state.map(|it| decode_value(&it)).transpose()?;
-        Ok((format_token(version), objects.unwrap_or_default()))
+        let Some(state) = state else { return Ok((format_token(version), Default::default())) };
+        let objects = decode_value(&state)?;
+        if !self.ledger.is_recent_id(version.session_id) {
+            let (ledger, owner_ids) = (Arc::clone(&self.ledger), list_owner_ids(&objects)?);
+            // No statement waits for the renewal, and the next call repeats one that has failed.
+            tokio::spawn(async move { ledger.renew_session(version, owner_ids).await });
+        }
+        Ok((format_token(version), objects))
     }
+}
+
+/// Returns the IDs of the files of all `objects`.
+fn list_owner_ids(objects: &TemporaryObjects) -> Result<BTreeSet<QueryId>> {
+    let mut owner_ids = BTreeSet::new();
+    for (_, object) in objects.list_objects() {
+        owner_ids.extend(SavedRows::from_object(object)?.list_owner_ids());
+    }
+    Ok(owner_ids)
 }
 
 fn format_token(SessionVersion { session_id, state_count }: SessionVersion) -> String {

@@ -5,11 +5,12 @@ use std::mem;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
-use parquet::basic::{Compression, ZstdLevel};
+use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
+use parquet::basic::{Compression, LogicalType, ZstdLevel};
 use parquet::errors::ParquetError;
 use parquet::file::properties::WriterProperties;
+use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 use shoal_core::{Error, ErrorKind, Result};
 use tokio::task::spawn_blocking;
 
@@ -40,9 +41,12 @@ pub(crate) fn encode_parquet(
     let properties = WriterProperties::builder()
         .set_compression(Compression::ZSTD(ZstdLevel::default()))
         .set_max_row_group_bytes(Some(ROW_GROUP_BYTES));
+    let columns = ArrowSchemaConverter::new().convert(&schema);
+    let columns = columns.and_then(|it| annotate_uuids(&it.root_schema_ptr()));
     // Arrow's own schema would make readers return the engine's string views.
     let options = ArrowWriterOptions::new()
         .with_properties(properties.build())
+        .with_parquet_schema(SchemaDescriptor::new(columns.map_err(convert_parquet_error)?))
         .with_skip_arrow_metadata(true);
     let writer = ArrowWriter::try_new_with_options(Vec::new(), schema, options);
     let state = (Some(writer.map_err(convert_parquet_error)?), batches);
@@ -65,6 +69,24 @@ pub(crate) fn encode_parquet(
         Ok(Some((part, (writer, batches))))
     });
     Ok(parts.boxed())
+}
+
+/// Gives each `uuid` in `node` its logical type. No other column has 16 plain bytes.
+fn annotate_uuids(node: &TypePtr) -> Result<TypePtr, ParquetError> {
+    Ok(match &**node {
+        Type::GroupType { basic_info, fields } => {
+            let fields = fields.iter().map(annotate_uuids).collect::<Result<_, _>>()?;
+            Type::GroupType { basic_info: basic_info.clone(), fields }.into()
+        }
+        Type::PrimitiveType { basic_info, physical_type, type_length: 16, .. }
+            if basic_info.logical_type_ref().is_none() =>
+        {
+            let builder = Type::primitive_type_builder(node.name(), *physical_type).with_length(16);
+            let builder = builder.with_repetition(basic_info.repetition());
+            builder.with_logical_type(Some(LogicalType::Uuid)).build()?.into()
+        }
+        _ => node.clone(),
+    })
 }
 
 fn convert_parquet_error(error: ParquetError) -> Error {

@@ -1,13 +1,20 @@
 //! Derives a call's session from its headers.
 
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::extract::{self, State};
 use axum::http::HeaderMap;
+use axum::middleware::Next;
+use axum::response::Response;
 use shoal_core::Result;
 use shoal_sql::Session;
 use tonic::Request;
 use tonic::metadata::{AsciiMetadataValue, MetadataMap};
 
-use crate::ServerOptions;
+use super::error::convert_error;
 use crate::authorization::{IMPERSONATION_HEADER, authenticate_header, get_credentials};
+use crate::{QueryService, ServerOptions};
 
 pub(super) const AUTHORIZATION: &str = "authorization";
 
@@ -27,13 +34,27 @@ pub(super) async fn create_session(
     let target =
         headers.get(IMPERSONATION_HEADER).map(|it| String::from_utf8_lossy(it.as_bytes()).into());
     let user = users.select_user(user, target).await?;
-    let mut session = options.create_session(&user, DATABASE);
-    for (key, value) in headers {
-        if let Some(name) = key.as_str().strip_prefix(SETTING_PREFIX) {
-            session.set(name, &String::from_utf8_lossy(value.as_bytes()))?;
+    Ok(options.create_session(&user, DATABASE))
+}
+
+/// A layer that applies the settings in a call's headers. The query log gets an invalid one as a `SET`.
+pub(super) async fn apply_settings(
+    State(service): State<Arc<dyn QueryService>>,
+    Extension(mut session): Extension<Session>,
+    mut request: extract::Request,
+    next: Next,
+) -> Response {
+    for (key, value) in request.headers() {
+        let Some(name) = key.as_str().strip_prefix(SETTING_PREFIX) else { continue };
+        let value = String::from_utf8_lossy(value.as_bytes());
+        if let Err(error) = session.set(name, &value) {
+            let sql = format!("SET {name} = '{}'", value.replace('\'', "''"));
+            service.record_rejection(&session, &sql, &error).await;
+            return convert_error(error).into_http();
         }
     }
-    Ok(session)
+    request.extensions_mut().insert(session);
+    next.run(request).await
 }
 
 pub(super) fn get_session<T>(request: &Request<T>) -> &Session {

@@ -18,12 +18,14 @@ use super::error::report_unsupported;
 use super::metadata::{describe_listing, read_listing};
 use super::prepared::StatementHandle;
 use super::results::{
-    convert_schema, create_flight_info, create_ticket, find_query_id, parse_ticket,
+    StatementTicket, convert_schema, create_count_result, create_count_ticket, create_flight_info,
+    create_ticket, find_ticket, parse_ticket,
 };
 use super::sessions::SessionState;
 use crate::encoding::convert_encoding_error;
 use crate::parsing::parse_script;
 use crate::service::needs_values;
+use crate::writes::find_shadowed_names;
 use crate::{Permit, QueryRequest, QueryResult, QueryService};
 
 pub(super) struct FlightHandlers {
@@ -48,15 +50,11 @@ impl FlightHandlers {
             Some((RowSource::Query(query, _permit), parameters)) => {
                 let session = self.attach_objects((session, state), &query).await?;
                 let parameters = self.type_jsonb_parameters(&session, &query, parameters).await?;
-                let mut request = QueryRequest::new(session, query, parameters);
+                let request = QueryRequest::new(session, query, parameters);
                 if request.check_temporary_write()?.is_some() {
-                    let row_count = self.run_write(request.clone(), state).await?;
-                    let sql = format!("SELECT CAST({row_count} AS bigint) AS \"rows\"");
-                    if let RowSource::Query(query, _) =
-                        self.parse_statement(&request.session, &sql).await?
-                    {
-                        request = QueryRequest::new(request.session, query, Vec::new());
-                    }
+                    // Nothing that can fail may follow the change, so the ticket has the result.
+                    let row_count = self.run_write(request, state).await?;
+                    return Ok(create_flight_info(create_count_ticket(row_count)));
                 }
                 self.service.submit(request).await?
             }
@@ -121,9 +119,12 @@ impl FlightHandlers {
         ticket: Command,
     ) -> Result<QueryResult> {
         match ticket {
-            Command::TicketStatementQuery(ticket) => {
-                self.service.wait_for_result(session.get_user(), parse_ticket(&ticket)?).await
-            }
+            Command::TicketStatementQuery(ticket) => match parse_ticket(&ticket)? {
+                StatementTicket::Query(query_id) => {
+                    self.service.wait_for_result(session.get_user(), query_id).await
+                }
+                StatementTicket::RowCount(row_count) => Ok(create_count_result(row_count)),
+            },
             listing => {
                 let are_needed = !matches!(listing, Command::CommandGetSqlInfo(_));
                 let session = state.attach_objects(&*self.service, session, are_needed).await?;
@@ -186,7 +187,10 @@ impl FlightHandlers {
         session: &Session,
         info: &FlightInfo,
     ) -> Result<CancelStatus> {
-        Ok(match self.service.cancel(session.get_user(), find_query_id(info)?).await?.state {
+        let StatementTicket::Query(query_id) = find_ticket(info)? else {
+            return Ok(CancelStatus::NotCancellable);
+        };
+        Ok(match self.service.cancel(session.get_user(), query_id).await?.state {
             QueryState::Cancelled(_) => CancelStatus::Cancelled,
             QueryState::Running => CancelStatus::Cancelling,
             QueryState::Succeeded | QueryState::Failed(_) => CancelStatus::NotCancellable,
@@ -199,7 +203,10 @@ impl FlightHandlers {
         (session, state): (&Session, &SessionState),
         query: &Query,
     ) -> Result<Session> {
-        state.attach_objects(&*self.service, session, query.may_use_temporary_objects()).await
+        let are_needed = query.may_use_temporary_objects();
+        let mut session = state.attach_objects(&*self.service, session, are_needed).await?;
+        session.set_shadowed_names(find_shadowed_names(&*self.service, &session, query).await?);
+        Ok(session)
     }
 
     /// Converts each string in `parameters` that `query` infers as `jsonb`, which Arrow has no type for.

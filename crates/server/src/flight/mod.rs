@@ -1,6 +1,6 @@
 //! Arrow Flight SQL.
 //!
-//! A node keeps no state between calls: a ticket is a query ID, a prepared statement's handle holds
+//! A node keeps no state between calls: a ticket is a query ID or a write's row count, a prepared statement's handle holds
 //! its text and parameters, and every call carries its credentials and the token of its temporary objects. Any call may go to any node.
 
 mod access;
@@ -10,6 +10,7 @@ mod metadata;
 mod parameters;
 mod prepared;
 mod results;
+mod rounding;
 mod service;
 mod sessions;
 mod writes;
@@ -66,7 +67,8 @@ pub async fn serve_flight(
             server.clone().max_decoding_message_size(MAX_UPLOAD_MESSAGE_BYTES),
         )
         .fallback_service(server.max_decoding_message_size(MAX_MESSAGE_BYTES))
-        .layer(from_fn_with_state(service, charge_body));
+        .layer(from_fn_with_state(service.clone(), charge_body))
+        .layer(from_fn_with_state(service, access::apply_settings));
     accept_connections(listener, &options, |stream, admission, close| {
         let (server, options) = (server.clone(), options.clone());
         async move {

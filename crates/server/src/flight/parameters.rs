@@ -73,7 +73,7 @@ fn cast_exactly(values: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
         .map_err(report_invalid_value)
 }
 
-fn report_invalid_value(error: ArrowError) -> Error {
+pub(super) fn report_invalid_value(error: ArrowError) -> Error {
     Error::new(ErrorKind::InvalidParameter, error.to_string())
 }
 

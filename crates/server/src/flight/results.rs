@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayData, IntervalMonthDayNanoArray, make_array};
+use arrow::array::{Array, ArrayData, ArrayRef, Int64Array, IntervalMonthDayNanoArray, make_array};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, FieldRef, Fields, IntervalUnit, Schema, SchemaRef};
 use arrow::error::ArrowError;
@@ -26,6 +26,15 @@ use crate::encoding::{export_result, export_schema};
 /// Half of the limit that gRPC clients have by default.
 const TARGET_MESSAGE_BYTES: usize = 2 << 20;
 
+const ROW_COUNT_PREFIX: &str = "rows=";
+
+/// What the ticket of a statement names.
+pub(super) enum StatementTicket {
+    Query(QueryId),
+    /// The result of a finished write to a temporary object.
+    RowCount(i64),
+}
+
 pub(super) type FlightDataStream = BoxStream<'static, Result<FlightData, Status>>;
 
 /// Describes a flight of one endpoint. It has no location, which means the node that answered. It
@@ -40,12 +49,27 @@ pub(super) fn create_ticket(query_id: QueryId) -> Command {
     Command::TicketStatementQuery(TicketStatementQuery { statement_handle })
 }
 
-pub(super) fn parse_ticket(ticket: &TicketStatementQuery) -> Result<QueryId> {
-    String::from_utf8_lossy(&ticket.statement_handle).parse()
+pub(super) fn create_count_ticket(row_count: u64) -> Command {
+    let statement_handle = format!("{ROW_COUNT_PREFIX}{row_count}").into();
+    Command::TicketStatementQuery(TicketStatementQuery { statement_handle })
 }
 
-/// Returns the query that the first endpoint of `info` names.
-pub(super) fn find_query_id(info: &FlightInfo) -> Result<QueryId> {
+/// Returns the result of a write of `row_count` rows.
+pub(super) fn create_count_result(row_count: i64) -> QueryResult {
+    let column: ArrayRef = Arc::new(Int64Array::from(vec![row_count]));
+    RecordBatch::try_from_iter([("rows", column)]).expect("there is one column").into()
+}
+
+pub(super) fn parse_ticket(ticket: &TicketStatementQuery) -> Result<StatementTicket> {
+    let handle = String::from_utf8_lossy(&ticket.statement_handle);
+    match handle.strip_prefix(ROW_COUNT_PREFIX).and_then(|it| it.parse().ok()) {
+        Some(row_count) => Ok(StatementTicket::RowCount(row_count)),
+        None => handle.parse().map(StatementTicket::Query),
+    }
+}
+
+/// Returns the ticket of the first endpoint of `info`.
+pub(super) fn find_ticket(info: &FlightInfo) -> Result<StatementTicket> {
     let ticket = info.endpoint.first().and_then(|endpoint| {
         Any::decode(endpoint.ticket.as_ref()?.ticket.clone()).ok()?.unpack().ok()?
     });

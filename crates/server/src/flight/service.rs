@@ -88,6 +88,10 @@ impl FlightService for FlightHandlers {
         let (session, state) = (get_session(&request).clone(), get_state(&request));
         let mut messages = request.into_inner();
         let first = messages.message().await?.unwrap_or_default();
+        if first.flight_descriptor.is_none() {
+            let cause = "it has no descriptor, as when ADBC ingests a table without a record batch";
+            return Err(convert_error(report_malformed("DoPut stream", cause)));
+        }
         let command = decode_command(&first.flight_descriptor.clone().unwrap_or_default().cmd)?;
         let messages = stream::iter([Ok(first)]).chain(messages).boxed();
         let metadata = run_put(self, (&session, &state), command, messages).await;

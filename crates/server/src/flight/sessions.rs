@@ -67,7 +67,7 @@ impl SessionState {
     }
 
     /// Returns `session` with its objects. Unless those `are_needed`, it reads the ledger only if
-    /// their files may be due for renewal.
+    /// they may be due for renewal, and an error of that read has no effect.
     pub(super) async fn attach_objects(
         &self,
         service: &dyn QueryService,
@@ -76,29 +76,20 @@ impl SessionState {
     ) -> Result<Session> {
         let objects = match (self.get_token(), service.get_write_service()) {
             (Some(token), Ok(writes)) if are_needed || !writes.is_recent_session(&token) => {
-                self.load_objects(service, session, &token).await?
+                match writes.load_session(session.get_user(), &token).await {
+                    Ok((token, objects)) => {
+                        *self.latest_token.lock() = Some(token);
+                        objects
+                    }
+                    Err(error) if are_needed => return Err(error),
+                    Err(_) => TemporaryObjects::default(),
+                }
             }
             _ => TemporaryObjects::default(),
         };
         let mut session = session.clone();
         session.set_temporary_objects(objects);
         Ok(session)
-    }
-
-    async fn load_objects(
-        &self,
-        service: &dyn QueryService,
-        session: &Session,
-        token: &str,
-    ) -> Result<TemporaryObjects> {
-        let writes = service.get_write_service()?;
-        let (token, objects) = writes.load_session(session.get_user(), token).await?;
-        *self.latest_token.lock() = Some(token);
-        // The files are still readable after a failure, and the next call tries again.
-        Ok(match writes.renew_temporary_objects(&objects).await {
-            Ok(Some(it)) if self.save_objects(service, session, it.clone()).await.is_ok() => it,
-            _ => objects,
-        })
     }
 
     fn get_token(&self) -> Option<String> {

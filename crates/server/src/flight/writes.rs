@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::future::ready;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{RecordBatch, make_array};
 use arrow::compute::concat_batches;
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow_flight::FlightData;
 use arrow_flight::decode::{DecodedPayload, FlightDataDecoder};
 use arrow_flight::error::FlightError;
@@ -15,20 +15,24 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_sql::{Session, Statement, TEMPORARY_NAMESPACE, UPLOAD_TABLE, WriteEffect, parse};
+use shoal_sql::{
+    Session, Statement, TEMPORARY_NAMESPACE, TemporaryObject, UPLOAD_TABLE, WriteEffect, parse,
+};
 use tonic::Status;
 
 use super::error::{report_malformed, report_unsupported};
 use super::handlers::{FlightHandlers, refuse_transaction};
-use super::parameters::{convert_column, convert_type, count_string_bytes};
+use super::parameters::{convert_column, convert_type, count_string_bytes, report_invalid_value};
 use super::prepared::check_decoded_size;
+use super::rounding::round_nanoseconds;
 use super::sessions::SessionState;
 use crate::QueryRequest;
-use crate::writes::{UPLOAD_BATCH_BYTES, release_upload};
+use crate::writes::{UPLOAD_BATCH_BYTES, find_shadowed_names, release_upload};
 
 /// The most values in one message. Only nulls and booleans are so small.
 const MAX_VALUE_COUNT: u64 = 1 << 26;
 const MAX_SLICE_ROW_COUNT: usize = 1 << 15;
+const MAX_ATTEMPT_COUNT: usize = 3;
 
 impl FlightHandlers {
     /// Returns the number of rows that the write of `request` reports.
@@ -69,13 +73,40 @@ impl FlightHandlers {
         let session = &state.attach_objects(&*self.service, session, true).await?;
         let (schema, batches) = decode_rows(messages).await?;
         let request = self.choose_statement(session, &command, &schema).await?;
-        let upload = self.service.get_write_service()?.save_upload(schema, batches).await?;
-        let outcome = self.run_write(request.with_upload(&upload)?, state).await;
+        let upload = self.service.get_write_service()?.save_upload(schema.clone(), batches).await;
+        if let Err(error) = &upload {
+            self.service.record_rejection(session, request.query.get_text(), error).await;
+        }
+        let upload = upload?;
+        let outcome = self.write_upload((session, state), &command, &schema, &upload).await;
         release_upload(&*self.service, &upload, outcome.as_ref().err()).await;
         outcome
     }
 
-    /// Returns the statement that writes the upload. It fails before any row is saved if that cannot run.
+    /// Chooses the statement by the table's state after the upload, and again if another client
+    /// creates or drops the table before that statement can apply.
+    async fn write_upload(
+        &self,
+        (session, state): (&Session, &SessionState),
+        command: &CommandStatementIngest,
+        schema: &Schema,
+        upload: &TemporaryObject,
+    ) -> Result<u64> {
+        let mut attempt_count = 0;
+        loop {
+            let session = state.attach_objects(&*self.service, session, true).await?;
+            let request = self.choose_statement(&session, command, schema).await?;
+            attempt_count += 1;
+            match self.run_write(request.with_upload(upload)?, state).await {
+                Err(Error {
+                    kind: ErrorKind::DuplicateTable | ErrorKind::UndefinedTable, ..
+                }) if attempt_count < MAX_ATTEMPT_COUNT => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Returns the statement that writes the upload. It fails if that cannot run.
     async fn choose_statement(
         &self,
         session: &Session,
@@ -89,16 +120,27 @@ impl FlightHandlers {
         };
         let name = parts.into_iter().flatten().filter(|it| !it.is_empty()).map(quote).join(".");
         let columns = schema.fields().iter().map(|it| quote(it.name())).join(", ");
-        let create_request = |verb: &str, keyword: &str| {
-            let source = format!("SELECT * FROM {TEMPORARY_NAMESPACE}.{}", quote(UPLOAD_TABLE));
-            match parse(&format!("{verb} {name} ({columns}) {keyword}{source}"))?.pop() {
-                Some(Statement::Query(it)) => {
-                    Ok(QueryRequest::new(session.clone(), it, Vec::new()))
-                }
-                _ => Err(Error::internal("an ingestion has no statement")),
-            }
+        // A column of Arrow's null type is saved as text, and takes its target's type as a literal does.
+        let format_value = |it: &Field| match it.data_type() {
+            DataType::Null => "NULL".to_owned(),
+            _ => quote(it.name()),
         };
-        let insertion = create_request("INSERT INTO", "")?;
+        let values = schema.fields().iter().map(|it| format_value(it)).join(", ");
+        let source = format!("SELECT {values} FROM {TEMPORARY_NAMESPACE}.{}", quote(UPLOAD_TABLE));
+        let create_request = async |verb: &str, keyword: &str| match parse(&format!(
+            "{verb} {name} ({columns}) {keyword}{source}"
+        ))?
+        .pop()
+        {
+            Some(Statement::Query(it)) => {
+                let mut session = session.clone();
+                session
+                    .set_shadowed_names(find_shadowed_names(&*self.service, &session, &it).await?);
+                Ok(QueryRequest::new(session, it, Vec::new()))
+            }
+            _ => Err(Error::internal("an ingestion has no statement")),
+        };
+        let insertion = create_request("INSERT INTO", "").await?;
         let options = command.table_definition_options.unwrap_or_default();
         let lookup = self.service.get_write_service()?.describe_upload(insertion.clone()).await;
         let exists = match lookup {
@@ -113,8 +155,8 @@ impl FlightHandlers {
             _ => true,
         };
         match options.if_exists() {
-            TableExistsOption::Replace => create_request("CREATE OR REPLACE TABLE", "AS "),
-            _ if !exists => create_request("CREATE TABLE", "AS "),
+            TableExistsOption::Replace => create_request("CREATE OR REPLACE TABLE", "AS ").await,
+            _ if !exists => create_request("CREATE TABLE", "AS ").await,
             TableExistsOption::Append => Ok(insertion),
             _ => Err(Error::new(ErrorKind::DuplicateTable, format!("{name} already exists"))),
         }
@@ -216,7 +258,9 @@ impl RowReader {
     /// An error names the first row of `rows`, so the caller halves those until one remains.
     fn convert_rows(&self, rows: &RecordBatch, as_views: bool) -> Result<RecordBatch> {
         let columns = rows.columns().iter().zip(self.schema.fields()).map(|(column, field)| {
-            let column = convert_column(column, &convert_type(column.data_type(), as_views)?);
+            let target = convert_type(column.data_type(), as_views)?;
+            let rounded = round_nanoseconds(column.to_data()).map_err(report_invalid_value);
+            let column = rounded.and_then(|it| convert_column(&make_array(it), &target));
             Ok((
                 field.name(),
                 column.map_err(|it| locate_error(it, field, Some(self.row_count + 1)))?,

@@ -33,6 +33,7 @@ impl Connection {
         allows_ambiguous_types: bool,
     ) -> Result<(Vec<DataType>, Option<SchemaRef>), Failure> {
         self.users.apply_changes(&mut self.transaction);
+        self.resolve_temporary_names(statement).await?;
         if let Some(query) =
             statement.get_query().filter(|_| !matches!(statement, Statement::CopyFrom { .. }))
         {
@@ -87,7 +88,7 @@ impl Connection {
         self.transaction.check_statement(Some(&statement))?;
         self.transaction.start_statement(statement.get_query().is_some());
         self.result_query_id = None;
-        self.renew_temporary_objects().await?;
+        self.resolve_temporary_names(&statement).await?;
         let tag = match statement {
             Statement::Query(query) if query.get_write().is_some() => {
                 return Box::pin(self.run_write(query, parameters)).await;

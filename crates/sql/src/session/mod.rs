@@ -4,6 +4,7 @@ mod catalogs;
 mod pinned_objects;
 mod settings;
 mod staged_write;
+mod temporary_names;
 mod temporary_objects;
 mod transaction_modes;
 mod trino_properties;
@@ -67,6 +68,8 @@ pub struct Session {
     /// `None` if the protocol keeps no state between statements.
     temporary_objects: Option<TemporaryObjects>,
     is_in_stateless_transaction: bool,
+    /// The temporary objects that tables of earlier namespaces hide from the current statement.
+    shadowed_names: BTreeSet<String>,
     /// The namespaces of the search path that do not exist. Without a listing, that is the user's.
     missing_namespaces: Result<BTreeSet<String>>,
 }
@@ -94,6 +97,7 @@ impl Session {
             pinned_objects,
             temporary_objects: None,
             is_in_stateless_transaction: false,
+            shadowed_names: BTreeSet::new(),
             missing_namespaces,
         }
     }

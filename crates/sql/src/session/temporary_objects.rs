@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use serde::{Deserialize, Serialize};
-use shoal_core::{Error, ErrorKind, Result};
+use shoal_core::{Error, ErrorKind, QueryId, Result};
 
 use crate::{OnCommit, OnConflict, STAGED_TABLE, Session, StagedWrite, Write, WriteAction};
 
@@ -50,8 +50,12 @@ pub struct TemporaryTable {
     pub encoded_rows: Vec<u8>,
     /// The uncompressed size of the rows.
     pub size_bytes: u64,
-    /// The Unix time from which the rows' files may be deleted.
-    pub expires_at_micros: Option<u64>,
+    /// Unused. It keeps the position of `on_commit` in the stored states of Flight SQL sessions.
+    pub reserved: Option<u64>,
+    /// The IDs of the rows' files. The node that added the rows keeps those files while any clone of
+    /// this exists, such as a savepoint's.
+    #[serde(skip)]
+    pub held_files: Arc<BTreeSet<QueryId>>,
     /// What the end of a transaction does to the table.
     pub on_commit: OnCommit,
 }
@@ -69,7 +73,8 @@ pub struct TemporaryView {
     pub catalog: Option<String>,
     /// The namespaces of unqualified names.
     pub search_path: Vec<String>,
-    /// The unqualified names that denote temporary objects instead.
+    /// The unqualified names that denote temporary objects instead. After a rename, an entry is
+    /// `<name>/<current name>`.
     pub temporary_names: BTreeSet<String>,
     /// The Unix time of its creation.
     pub created_at_ms: i64,
@@ -144,6 +149,18 @@ impl TemporaryObjects {
     /// Removes the object `name`, and returns it.
     pub fn remove_object(&mut self, name: &str) -> Option<Arc<TemporaryObject>> {
         Arc::make_mut(&mut self.objects).remove(name)
+    }
+
+    /// Makes the views that read the object `old_name` read `new_name`.
+    pub fn redirect_views(&mut self, old_name: &str, new_name: &str) {
+        for (name, object) in self.objects.clone().iter() {
+            if let Some(view) =
+                object.get_view().and_then(|it| it.follow_rename(old_name, new_name))
+            {
+                let (schema, contents) = (object.schema.clone(), TemporaryContents::View(view));
+                self.insert_object(name, TemporaryObject { schema, contents });
+            }
+        }
     }
 
     /// Returns the uncompressed size of the rows of all tables.
@@ -294,9 +311,14 @@ impl Session {
         match (&write.action, &write.name[..]) {
             (WriteAction::CreateSchema { .. } | WriteAction::DropSchema { .. }, _) => None,
             (_, [.., namespace, name]) if namespace == TEMPORARY_NAMESPACE => Some(name),
+            (WriteAction::CreateTable { .. } | WriteAction::CreateView { .. }, [name])
+                if self.creates_temporary_objects() =>
+            {
+                Some(name)
+            }
             (WriteAction::CreateTable { .. }, _) => self.find_staged_target(write),
             (WriteAction::CreateView { .. }, _) => None,
-            (_, [name]) if self.find_temporary_object(name).is_some() => Some(name),
+            (_, [name]) if self.is_temporary_name(name) => Some(name),
             _ => self.find_staged_target(write),
         }
     }

@@ -129,7 +129,10 @@ fn apply_rule(value: Bound, rule: ColumnRule, column_name: &str) -> Result<Bound
         ColumnRule::ExactNumeric if *value.get_type() == NUMERIC => {
             call_kernel(decimals::CHECK_SCALE, [value.expr, lit(column_name)], &NUMERIC)
         }
-        ColumnRule::ExactNumeric | ColumnRule::RoundedNumeric => Ok(value),
+        ColumnRule::ExactNumeric
+        | ColumnRule::RoundedNumeric
+        | ColumnRule::FixedScale(_)
+        | ColumnRule::Jsonb => Ok(value),
     }
 }
 

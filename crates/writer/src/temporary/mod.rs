@@ -1,13 +1,15 @@
 //! Temporary tables. Their rows are saved results in the ledger, and their session has the list of those.
 //!
 //! So a statement that fills one is an ordinary query, whose manifest decides its outcome, and a query
-//! that reads one has the files' keys in its graph. The ledger collects the files.
+//! that reads one has the files' keys in its graph. The ledger collects the files once their lease has expired.
 
+mod numerics;
 mod saved_rows;
 mod statements;
 mod table;
 mod uploads;
 
+pub use numerics::remove_computed_scales;
 pub use saved_rows::{RowSource, SavedRows};
 pub use statements::{InsertionShape, apply_temporary_write, define_columns};
 pub use table::SavedTable;

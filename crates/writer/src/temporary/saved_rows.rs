@@ -13,7 +13,7 @@ use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_core::{QueryId, RequiredGrants, Result};
-use shoal_ledger::{Ledger, QueryHeader, ResultChunk, ResultFile, SavedResult, StoreTime};
+use shoal_ledger::{HeldFiles, Ledger, QueryHeader, ResultChunk, ResultFile, SavedResult};
 use shoal_sql::{OnCommit, TemporaryContents, TemporaryObject, TemporaryTable};
 
 use crate::report_encoding_error;
@@ -29,8 +29,10 @@ pub struct SavedRows {
     /// One more stream, unless it is empty.
     pub(super) inline: Bytes,
     pub(super) row_count: u64,
-    /// The ledger keeps all `files` at least until then.
-    pub(super) expires_at: Option<StoreTime>,
+    /// Unused. It keeps the position of `sources` in the stored states of Flight SQL sessions.
+    pub(super) reserved: Option<u64>,
+    #[serde(skip)]
+    pub(super) held_files: HeldFiles,
     /// The queries that computed the rows.
     pub sources: Vec<RowSource>,
 }
@@ -47,20 +49,22 @@ impl SavedRows {
     /// Returns the rows of the query with `header`.
     pub fn from_result(header: &QueryHeader, result: &SavedResult) -> Self {
         let (tables, listing_grants) = (header.tables.clone(), header.listing_grants.clone());
-        let retention = header.retention.filter(|_| !result.files.is_empty());
         Self {
             files: result.files.clone(),
             inline: result.inline.clone(),
             row_count: result.row_count,
-            expires_at: retention.map(|it| header.accepted_at + it),
             sources: vec![RowSource { tables, listing_grants }],
+            ..Self::default()
         }
     }
 
     /// Returns the rows of `object`. A view has none.
     pub fn from_object(object: &TemporaryObject) -> Result<Self> {
         match object.get_table().filter(|it| !it.encoded_rows.is_empty()) {
-            Some(table) => postcard::from_bytes(&table.encoded_rows).map_err(report_encoding_error),
+            Some(table) => Ok(Self {
+                held_files: Arc::clone(&table.held_files),
+                ..postcard::from_bytes(&table.encoded_rows).map_err(report_encoding_error)?
+            }),
             None => Ok(Self::default()),
         }
     }
@@ -70,8 +74,9 @@ impl SavedRows {
         let encoded_rows = postcard::to_stdvec(self).map_err(report_encoding_error)?;
         let file_bytes: u64 = self.files.iter().map(ResultFile::get_stream_bytes).sum();
         let size_bytes = file_bytes + self.inline.len() as u64;
-        let expires_at_micros = self.expires_at.map(|it| it.0);
-        let table = TemporaryTable { encoded_rows, size_bytes, expires_at_micros, on_commit };
+        let held_files = Arc::clone(&self.held_files);
+        let table =
+            TemporaryTable { encoded_rows, size_bytes, reserved: None, held_files, on_commit };
         Ok(TemporaryObject { schema, contents: TemporaryContents::Table(table) })
     }
 
@@ -80,9 +85,9 @@ impl SavedRows {
         self.row_count
     }
 
-    /// Returns the time from which the ledger may delete a file of these rows.
-    pub fn get_expiry(&self) -> Option<StoreTime> {
-        self.expires_at
+    /// Returns the IDs under which the files are stored.
+    pub fn list_owner_ids(&self) -> BTreeSet<QueryId> {
+        self.files.iter().filter_map(ResultFile::get_owner_id).collect()
     }
 
     /// Returns the columns of a result.
@@ -112,7 +117,6 @@ impl SavedRows {
         self.inline = if batches.is_empty() { Bytes::new() } else { encode_stream(&rows)? };
         self.files.extend(other.files);
         self.row_count += other.row_count;
-        self.limit_expiry(other.expires_at);
         for source in other.sources {
             if !self.sources.contains(&source) {
                 self.sources.push(source);
@@ -120,35 +124,12 @@ impl SavedRows {
         }
         if self.inline.len() > MAX_INLINE_BYTES {
             let chunk = ResultChunk::new(std::mem::take(&mut self.inline), rows.num_rows() as u64);
-            self.add_file(chunk, ledger, file_id).await?;
+            let file = ledger.write_result_file(file_id, chunk).await?;
+            ledger.pin_result_file(file_id, &file)?;
+            self.files.push(file);
         }
+        self.held_files = ledger.hold_files(self.list_owner_ids());
         Ok(())
-    }
-
-    /// Copies all files under the unused `file_id`, so that they expire later.
-    pub async fn renew_files(&mut self, ledger: &Ledger, file_id: QueryId) -> Result<()> {
-        self.expires_at = None;
-        for file in std::mem::take(&mut self.files) {
-            let content = ledger.read_result_file(&file).await?;
-            let chunk = tokio::task::spawn_blocking(move || {
-                Result::<_>::Ok(ResultChunk::new(file.decompress_content(content)?, file.row_count))
-            });
-            self.add_file(chunk.await.map_err(report_encoding_error)??, ledger, file_id).await?;
-        }
-        Ok(())
-    }
-
-    async fn add_file(&mut self, chunk: ResultChunk, ledger: &Ledger, id: QueryId) -> Result<()> {
-        let file = ledger.write_result_file(id, chunk).await?;
-        ledger.pin_result_file(id, &file)?;
-        self.files.push(file);
-        let period = shoal_ledger::Period::from_id(id);
-        self.limit_expiry(period.map(|it| it.get_end() + it.get_retention()));
-        Ok(())
-    }
-
-    fn limit_expiry(&mut self, expires_at: Option<StoreTime>) {
-        self.expires_at = self.expires_at.into_iter().chain(expires_at).min();
     }
 }
 

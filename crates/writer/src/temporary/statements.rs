@@ -15,6 +15,7 @@ use shoal_sql::{
 };
 
 use super::SavedRows;
+use super::numerics::mark_fixed_scale;
 use super::saved_rows::encode_stream;
 use crate::columns::find_columns;
 use crate::data_files::shape_columns;
@@ -53,6 +54,7 @@ pub fn define_columns(source: &Schema, write: Option<&Write>) -> Result<SchemaRe
         if *field.data_type() == DataType::FixedSizeBinary(16) {
             field.metadata_mut().insert("ARROW:extension:name", UUID_EXTENSION);
         }
+        mark_fixed_scale(&mut field);
         // A temporary table stores a `numeric` with any scale.
         if let Some(rule) = rules.get(index).copied().flatten().filter(|it| !it.is_numeric()) {
             field = rule.attach_to(field);
@@ -138,7 +140,9 @@ pub async fn apply_temporary_write(
                 query_column_names: source.fields().iter().map(|it| it.name().clone()).collect(),
                 catalog: session.get_catalog().map(str::to_owned),
                 search_path: session.get_search_path(),
-                temporary_names: session.list_temporary_objects().map(|it| it.0.clone()).collect(),
+                temporary_names: (session.list_temporary_objects().map(|it| it.0.clone()))
+                    .filter(|it| session.is_temporary_name(it))
+                    .collect(),
                 created_at_ms: Utc::now().timestamp_millis(),
             };
             let schema = define_columns(source, Some(write))?;
@@ -152,6 +156,7 @@ pub async fn apply_temporary_write(
         }
         (WriteAction::Truncate, Some(object)) => (name, object.without_rows()),
         (WriteAction::Rename { new_name, .. }, Some(object)) => {
+            objects.redirect_views(name, &new_name[0]);
             (&*new_name[0], Arc::unwrap_or_clone(object))
         }
         (WriteAction::Drop { .. }, _) => return Ok(objects),

@@ -14,7 +14,7 @@ use datafusion::datasource::memory::MemorySourceConfig;
 use datafusion::logical_expr::{Expr, TableType};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use shoal_core::Result;
+use shoal_core::{Error, ErrorKind, Result};
 use shoal_ledger::ResultFile;
 use shoal_planner::{BatchStream, PlanRef, WriteOperator, WritePhase};
 use shoal_scan::{ScanSpec, Split, TableScanExec};
@@ -121,7 +121,9 @@ pub(crate) fn read_saved_rows(
         let (ledger, inline) = (writer.ledger.clone(), inline.clone());
         let read = writer.storage.get_runtime().spawn(async move {
             let Some(file) = file else { return Ok((None, inline)) };
-            ledger.read_result_file(&file).await.map(|content| (Some(file), content))
+            let content = ledger.find_result_file(&file).await?;
+            let content = content.ok_or_else(|| report_missing_file(&file))?;
+            Ok((Some(file), content))
         });
         async { read.await.map_err(report_encoding_error).flatten().map_err(wrap_error) }
     };
@@ -132,6 +134,14 @@ pub(crate) fn read_saved_rows(
     let contents =
         urls.map_ok(find_files).try_flatten().map_ok(read_file).try_buffered(READ_CONCURRENCY);
     Ok(contents.map(move |it| decode_file(it?).map_err(wrap_error)).try_flatten().boxed())
+}
+
+fn report_missing_file(file: &ResultFile) -> Error {
+    let message = format!(
+        "ledger object {} of a temporary table or a saved result is missing, as when its lease was not renewed within --result-retention: create the table or run the query again",
+        file.key
+    );
+    Error::new(ErrorKind::MissingFile, message)
 }
 
 /// Runs [`WritePhase::ShapeRows`], whose `plan` has the index in `input` of each column of `schema`.

@@ -55,7 +55,7 @@ impl SavedRows {
         let chunks = stream::iter(head).map(Ok).chain(chunks);
         let files = chunks.map_ok(|it| ledger.write_result_file(file_id, it));
         let mut files = files.try_buffered(TRANSFER_CONCURRENCY).boxed();
-        let mut rows = Self::default();
+        let mut rows = Self { held_files: ledger.hold_files([file_id].into()), ..Self::default() };
         while let Some(file) = files.next().await {
             match file {
                 Ok(file) => {

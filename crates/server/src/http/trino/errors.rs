@@ -40,7 +40,7 @@ fn classify_error(error: &Error) -> (&'static str, u32) {
         InvalidBuckets | InvalidEscape | InvalidLogarithm | InvalidParameter | InvalidPower
         | InvalidRegex | InvalidSubstring => ("INVALID_FUNCTION_ARGUMENT", 7),
         DivisionByZero => ("DIVISION_BY_ZERO", 8),
-        InvalidDatetime | InvalidText => ("INVALID_CAST_ARGUMENT", 9),
+        InvalidDatetime | InvalidEncoding | InvalidText => ("INVALID_CAST_ARGUMENT", 9),
         Unsupported => ("NOT_SUPPORTED", 13),
         NumericOverflow => ("NUMERIC_VALUE_OUT_OF_RANGE", 19),
         NoActiveTransaction => ("NOT_IN_TRANSACTION", 21),

@@ -9,10 +9,11 @@ use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Field, SchemaRef};
 use datafusion::scalar::ScalarValue;
 use pgwire::api::Type;
+use serde::de::IgnoredAny;
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_sql::{CopyFormat, LiteralParser, Session, TextConverter, convert_error};
+use shoal_sql::{ColumnRule, CopyFormat, LiteralParser, Session, TextConverter, convert_error};
 
-use super::records::{Records, locate_error};
+use super::records::{Records, check_encoding, locate_error};
 use crate::encoding::Format;
 use crate::postgres::parameters::{decode_value, read_decimal_text};
 use crate::types::{get_column_type, get_list_element};
@@ -76,14 +77,11 @@ impl RowConverter {
 
     fn convert_column(&self, index: usize, values: &BinaryViewArray) -> Result<ArrayRef> {
         let field = self.schema.field(index);
-        // No number, date or other such value is blank, so a file that quotes every field means NULL.
-        let is_blank = |it: Option<&[u8]>| it.is_some_and(|it| it.trim_ascii().is_empty());
         let is_bytes = matches!(field.data_type(), DataType::Binary | DataType::BinaryView);
         if !(self.is_binary || is_bytes || field.data_type().is_string())
-            && values.iter().any(is_blank)
+            && values.iter().flatten().any(|it| it.trim_ascii().is_empty())
         {
-            let values = values.iter().map(|it| it.filter(|_| !is_blank(it)));
-            return self.convert_column(index, &values.collect());
+            return Err(report_blank_value(field));
         }
         if !field.is_nullable() && values.null_count() > 0 {
             return Err(Error::new(ErrorKind::NotNullViolation, "the column is NOT NULL"));
@@ -102,7 +100,10 @@ impl RowConverter {
                     texts.ok_or_else(|| report_invalid_binary(&column_type))?,
                 ))?
             }
-            (Some(converter), is_binary) if !is_binary || field.data_type().is_string() => {
+            (Some(converter), true) if field.data_type().is_string() => converter.convert_column(
+                Arc::new(convert_to_text(&strip_jsonb_versions(field, values)?)?),
+            )?,
+            (Some(converter), false) => {
                 converter.convert_column(Arc::new(convert_to_text(values)?))?
             }
             (None, _)
@@ -134,13 +135,44 @@ fn decode_binary(column_type: &Type, bytes: &[u8], parser: &LiteralParser) -> Re
         .ok_or_else(|| report_invalid_binary(column_type))
 }
 
+/// A table stores `jsonb` as text, but a client may send its binary format: a version byte and the text.
+fn strip_jsonb_versions(field: &Field, values: &BinaryViewArray) -> Result<BinaryViewArray> {
+    const JSONB_VERSION: &[u8] = &[1];
+    if ColumnRule::from_field(field) == Some(ColumnRule::Jsonb) {
+        let texts =
+            values.iter().map(|it| it.map(|it| it.strip_prefix(JSONB_VERSION).unwrap_or(it)));
+        return Ok(texts.collect());
+    }
+    // A table of another writer does not show whether its creator has declared `jsonb`.
+    let is_document = |text: &[u8]| {
+        matches!(text, [b'{' | b'[', ..]) && serde_json::from_slice::<IgnoredAny>(text).is_ok()
+    };
+    if values.iter().flatten().filter_map(|it| it.strip_prefix(JSONB_VERSION)).any(is_document) {
+        let message = "the value has the binary format of jsonb, but the column is text: send it as text, or use FORMAT csv";
+        return Err(Error::new(ErrorKind::InvalidBinary, message));
+    }
+    Ok(values.clone())
+}
+
 fn convert_to_text(values: &BinaryViewArray) -> Result<StringViewArray> {
-    values.clone().to_string_view().map_err(|_| {
-        Error::new(
-            ErrorKind::InvalidText,
-            "the value is not valid UTF-8: convert the file to that encoding",
-        )
+    values.iter().flatten().filter(|it| it.contains(&0)).try_for_each(check_encoding)?;
+    values.clone().to_string_view().or_else(|error| {
+        values.iter().flatten().try_for_each(check_encoding)?;
+        Err(convert_error(error.into()))
     })
+}
+
+fn report_blank_value(field: &Field) -> Error {
+    let message = format!(
+        "a blank value is not of type {}: in CSV, the option FORCE_NULL ({:?}) reads \"\" as NULL",
+        get_column_type(field),
+        field.name()
+    );
+    let is_temporal = field.data_type().is_temporal();
+    Error::new(
+        if is_temporal { ErrorKind::InvalidDatetime } else { ErrorKind::InvalidText },
+        message,
+    )
 }
 
 fn collect_values<T>(

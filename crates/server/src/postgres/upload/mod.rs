@@ -51,6 +51,9 @@ impl Connection {
         let upload = self.save_rows(&mut input, schema, splitter, converter).await;
         // A client reads the reply only when it has sent all its data.
         self.wire.discard_copy_data(&mut input).await?;
+        if let Err(error) = &upload {
+            self.service.record_rejection(&request.session, request.query.get_text(), error).await;
+        }
         let upload = upload?;
 
         let outcome = self.execute_write(request.with_upload(&upload)?).await;

@@ -37,15 +37,14 @@ pub(super) struct RecordSplitter {
     names: Vec<String>,
     /// Whether `FORCE_NULL` and `FORCE_NOT_NULL` name each column.
     forced_columns: Vec<(bool, bool)>,
-    /// The column of each value of a record.
-    column_indices: Vec<usize>,
-    /// Whether the statement leaves the order of the columns to a header.
-    accepts_header_order: bool,
+    has_column_list: bool,
     is_special: [bool; 256],
     /// That of the next record.
     line_number: u64,
     is_started: bool,
     has_pending_header: bool,
+    /// Whether a blank line has preceded the pending header.
+    has_blank_header: bool,
     /// Whether the lines end with a carriage return alone. The first line decides it.
     uses_bare_returns: Option<bool>,
     has_end_marker: bool,
@@ -86,12 +85,12 @@ impl RecordSplitter {
         }
         Ok(Self {
             forced_columns: forced_columns.collect(),
-            column_indices: (0..names.len()).collect(),
-            accepts_header_order: !has_column_list,
+            has_column_list,
             is_special,
             line_number: 1,
             is_started: false,
             has_pending_header: options.has_header,
+            has_blank_header: false,
             uses_bare_returns: None,
             has_end_marker: false,
             values: Vec::new(),
@@ -155,16 +154,19 @@ impl RecordSplitter {
         // Only in a table of one column can a blank line be a row.
         let is_blank = self.values.len() == 1 && line.trim_ascii().is_empty();
         if is_blank && (self.names.len() > 1 || self.has_end_marker) {
+            self.has_blank_header = self.has_pending_header;
             return Ok(Some(false));
         } else if self.has_end_marker {
             return Err(create_format_error(r"data follows the end marker \."));
         } else if line == br"\." {
             self.has_end_marker = true;
             return Ok(Some(false));
-        } else if std::mem::take(&mut self.has_pending_header) {
-            return self.read_header().map(|()| Some(false));
+        } else if std::mem::take(&mut self.has_pending_header) && self.is_header() {
+            return check_encoding(line).and_then(|()| self.check_header()).map(|()| Some(false));
         }
-        self.check_value_count(self.values.len()).map(|()| Some(true))
+        // A wrong encoding is the likelier cause of a wrong count.
+        let check = self.check_value_count(self.values.len());
+        check.or_else(|error| check_encoding(line).and(Err(error))).map(|()| Some(true))
     }
 
     /// Fills `values`. Returns the record's size without and with its line break, and its number of lines.
@@ -288,7 +290,7 @@ impl RecordSplitter {
     }
 
     fn append_values(&self, columns: &mut [BinaryViewBuilder]) {
-        for ((value, bytes), &index) in self.list_values().zip(&self.column_indices) {
+        for (index, (value, bytes)) in self.list_values().enumerate() {
             let (forces_null, forces_value) = self.forced_columns[index];
             let is_null = match value.is_quoted {
                 true => forces_null && bytes == self.options.null_text.as_bytes(),
@@ -300,13 +302,10 @@ impl RecordSplitter {
 
     fn check_value_count(&self, value_count: usize) -> Result<()> {
         let (column_count, delimiter) = (self.names.len(), char::from(self.options.delimiter));
-        let cause = match self.column_indices.get(value_count).map(|it| &self.names[*it]) {
+        let cause = match self.names.get(value_count) {
             _ if value_count == column_count => return Ok(()),
             Some(name) => format!("missing data for column {name:?}"),
-            None => format!(
-                "extra data after the last column {:?}",
-                self.names[self.column_indices[column_count - 1]]
-            ),
+            None => format!("extra data after the last column {:?}", self.names[column_count - 1]),
         };
         let hint = match self.options.format {
             CopyFormat::Binary => String::new(),
@@ -317,25 +316,27 @@ impl RecordSplitter {
         )))
     }
 
-    /// PostgreSQL would ignore a header that has the columns in another order, and mix up their values.
-    fn read_header(&mut self) -> Result<()> {
+    /// Returns the column that each value of the current record names, if it names any.
+    fn find_named_columns(&self) -> Vec<Option<usize>> {
+        let find_column = |(_, text): (_, &[u8])| {
+            let is_similar =
+                |name: &String| name.as_bytes().eq_ignore_ascii_case(text.trim_ascii());
+            let exact = self.names.iter().position(|it| it.as_bytes() == text);
+            exact.or_else(|| self.names.iter().position(is_similar))
+        };
+        self.list_values().map(find_column).collect()
+    }
+
+    /// PostgreSQL takes a blank first line for the header. The next is then a row, unless it has only column names.
+    fn is_header(&self) -> bool {
+        !self.has_blank_header
+            || self.options.checks_header
+            || self.find_named_columns().iter().all(Option::is_some)
+    }
+
+    fn check_header(&self) -> Result<()> {
         if !self.options.checks_header {
-            let find_column = |(_, text): (_, &[u8])| {
-                let exact = self.names.iter().position(|it| it.as_bytes() == text);
-                exact.or_else(|| {
-                    self.names
-                        .iter()
-                        .position(|it| it.as_bytes().eq_ignore_ascii_case(text.trim_ascii()))
-                })
-            };
-            let indices: Option<Vec<_>> = self.list_values().map(find_column).collect();
-            if let Some(indices) =
-                indices.filter(|it| it.len() == self.names.len() && it.iter().all_unique())
-                && self.accepts_header_order
-            {
-                self.column_indices = indices;
-            }
-            return Ok(());
+            return self.check_header_order();
         }
         self.check_value_count(self.values.len())?;
         match self.list_values().zip(&self.names).find(|((_, it), name)| *it != name.as_bytes()) {
@@ -346,6 +347,34 @@ impl RecordSplitter {
             None => Ok(()),
         }
     }
+
+    /// A header that has the table's columns in another order contradicts the statement.
+    fn check_header_order(&self) -> Result<()> {
+        let indices: Option<Vec<_>> = self.find_named_columns().into_iter().collect();
+        let is_permutation = |it: &Vec<_>| it.len() == self.names.len() && it.iter().all_unique();
+        match indices.filter(is_permutation) {
+            Some(indices) if !self.has_column_list && !indices.is_sorted() => {
+                let quote =
+                    |index: usize| format!("\"{}\"", self.names[index].replace('"', "\"\""));
+                Err(create_format_error(format!(
+                    "the header has the table's columns in another order: add the column list ({}) to COPY",
+                    indices.into_iter().map(quote).join(", ")
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Fails unless `text` is UTF-8 without a NUL byte, which is what PostgreSQL accepts.
+pub(super) fn check_encoding(text: &[u8]) -> Result<()> {
+    let cause = match str::from_utf8(text) {
+        Err(error) => format!("the byte 0x{:02x} is not valid UTF-8", text[error.valid_up_to()]),
+        Ok(_) if text.contains(&0) => "the text has a NUL byte, as UTF-16 does".to_owned(),
+        Ok(_) => return Ok(()),
+    };
+    let message = format!("{cause}: convert the file to the encoding UTF-8");
+    Err(Error::new(ErrorKind::InvalidEncoding, message))
 }
 
 /// Appends the byte that `input` denotes after a backslash, and returns the size of that escape.
