@@ -69,6 +69,15 @@ pub const EXTRACT: Kernel = Kernel::new("pg.extract_interval", |arguments| {
 pub const TRUNCATE: Kernel = Kernel::new("pg.truncate_interval", |arguments| {
     arguments.map_with_compiled::<Intervals, Intervals, _>(Field::parse, truncate)
 });
+/// `(interval, literal digit count) -> interval`, whose seconds are rounded half away from zero.
+pub const ROUND_SECONDS: Kernel = Kernel::new("pg.round_interval_seconds", |arguments| {
+    let digit_count = arguments.get_literal(1).parse().unwrap_or(0);
+    let unit = 1_000_000_000 / 10_i64.pow(digit_count);
+    map_intervals(arguments, |it| {
+        let nanoseconds = it.nanoseconds.checked_add(it.nanoseconds.signum() * unit / 2)?;
+        Some(Interval::new(it.months, it.days, nanoseconds / unit * unit))
+    })
+});
 /// `(interval) -> interval` with fewer than 30 days, whose sign is that of the months.
 pub const JUSTIFY_DAYS: Kernel = Kernel::new("pg.justify_days", |arguments| {
     map_intervals(arguments, |interval| {
@@ -91,7 +100,7 @@ pub const JUSTIFY: Kernel = Kernel::new("pg.justify_interval", |it| map_interval
 /// `apply` returns `None` for a result that is out of range.
 fn map_intervals(
     arguments: &Arguments,
-    apply: fn(Interval) -> Option<Interval>,
+    apply: impl Fn(Interval) -> Option<Interval>,
 ) -> Result<ArrayRef> {
     let apply = |interval| apply(interval).ok_or_else(|| create_range_error("interval"));
     arguments.finish(arguments.get_primitives::<Intervals>(0)?.try_unary::<_, Intervals, _>(apply)?)

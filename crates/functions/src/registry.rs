@@ -98,6 +98,7 @@ const KERNELS: &[Kernel] = &[
     interval::JUSTIFY,
     interval::JUSTIFY_DAYS,
     interval::JUSTIFY_HOURS,
+    interval::ROUND_SECONDS,
     interval::MULTIPLY,
     interval::SUBTRACT,
     interval::SUBTRACT_TIMESTAMPS,

@@ -70,3 +70,15 @@ fn parse_default(column: &ColumnDef, sql_type: &SqlType, is_zero_implied: bool) 
         _ => Value::Null,
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parser_knows_each_table_of_pg_catalog() {
+        for table in DEFINITIONS.iter().filter(|it| it.namespace == PG_CATALOG) {
+            assert!(shoal_sql::names::is_system_table(&table.name), "{}", table.name);
+        }
+    }
+}

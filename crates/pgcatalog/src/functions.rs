@@ -48,7 +48,6 @@ pub(crate) fn find_constant_function(name: &str) -> Option<(SqlType, Value)> {
         | "pg_get_serial_sequence"
         | "pg_get_statisticsobjdef_columns"
         | "pg_get_triggerdef"
-        | "pg_size_pretty"
         | "pg_tablespace_location" => (SqlType::Text, Value::Null),
         "_pg_char_max_length" => (SqlType::Integer, Value::Null),
         "pg_database_size"
@@ -115,6 +114,9 @@ pub(crate) fn find_function(name: &str, argument_count: usize) -> Option<Functio
                 Ok(texts.into_values().next().into())
             })
         }
+        "pg_size_pretty" => (vec![BigInt], Text, |_, arguments| {
+            Ok(arguments[0].as_integer().map(format_size).into())
+        }),
         "pg_table_is_visible" => (vec![OidAlias(Class)], Boolean, |context, arguments| {
             Ok(context.is_table_visible(get_integer(arguments, 0))?.into())
         }),
@@ -156,6 +158,18 @@ pub(crate) fn find_function(name: &str, argument_count: usize) -> Option<Functio
     let is_strict = !matches!(name, "format_type" | "set_config");
     let function = Function { parameter_types, return_type, is_strict, evaluate };
     (function.parameter_types.len() == argument_count).then_some(function)
+}
+
+/// Uses the first unit in which the size rounds to less than 10,240.
+fn format_size(byte_count: i64) -> String {
+    const UNITS: [&str; 6] = ["bytes", "kB", "MB", "GB", "TB", "PB"];
+    let round_size = |index: usize| {
+        let unit_bytes = 1_i128 << (10 * index);
+        (i128::from(byte_count) + i128::from(byte_count.signum()) * (unit_bytes / 2)) / unit_bytes
+    };
+    let index =
+        (0..UNITS.len()).find(|it| round_size(*it).abs() < 10_240).unwrap_or(UNITS.len() - 1);
+    format!("{} {}", round_size(index), UNITS[index])
 }
 
 fn get_integer(arguments: &[Value], index: usize) -> i64 {

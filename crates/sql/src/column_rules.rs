@@ -52,7 +52,10 @@ impl ColumnRule {
         let is_applicable = match self {
             Self::TimePrecision(precision) => {
                 precision < MAX_TIME_PRECISION
-                    && matches!(kind, Kind::Time | Kind::Timestamp | Kind::TimestampTz)
+                    && matches!(
+                        kind,
+                        Kind::Interval | Kind::Time | Kind::Timestamp | Kind::TimestampTz
+                    )
             }
             Self::FixedScale(_) => false,
             Self::CharLength(_) | Self::Jsonb => {
@@ -108,9 +111,9 @@ impl ColumnRule {
         use ast::DataType as Name;
         match name {
             _ if let Some(name) = get_element_name(name) => Self::from_type_name(name),
-            Name::Time(precision, _) | Name::Timestamp(precision, _) => {
-                precision.map(Self::TimePrecision)
-            }
+            Name::Interval { precision, .. }
+            | Name::Time(precision, _)
+            | Name::Timestamp(precision, _) => precision.map(Self::TimePrecision),
             Name::Char(length) | Name::Character(length) => Some(Self::CharLength(match length {
                 Some(CharacterLength::IntegerLength { length, .. }) => *length,
                 _ => 1,

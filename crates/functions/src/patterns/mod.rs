@@ -9,7 +9,6 @@ mod parse;
 use datafusion::common::{DataFusionError, Result};
 use shoal_core::ErrorKind;
 
-pub use self::number_input::count_fraction_digits;
 use super::Kernel;
 use crate::error::wrap_error;
 
@@ -90,6 +89,10 @@ fn compile_pattern(mut pattern: &str) -> Result<Vec<Item>> {
         if !is_in_quotes && let Some(keyword) = take_keyword(&mut pattern) {
             items.push(Item::Keyword(keyword));
             continue;
+        }
+        // A fill mode that precedes no keyword has no effect.
+        if !is_in_quotes && take_word(&mut pattern, "FM").is_some() && pattern.is_empty() {
+            break;
         }
         let mut characters = pattern.chars();
         match characters.next() {

@@ -2,26 +2,16 @@
 
 use std::str::Chars;
 
-use arrow::array::{ArrayRef, Decimal128Array};
+use arrow::array::ArrayRef;
 use datafusion::common::Result;
 
 use super::numbers::{Item, Pattern, SignStyle};
-use crate::numeric::{fit_decimal, rescale};
 use crate::text::create_input_error;
 use crate::{Arguments, create_range_error};
 
-/// Returns the scale of the numbers that `pattern` reads.
-pub fn count_fraction_digits(pattern: &str) -> Result<i8> {
-    let width = Pattern::compile(pattern)?.fraction_width;
-    Ok(fit_decimal(0, width as i32).ok_or_else(|| create_range_error("numeric"))?.2)
-}
-
 pub(super) fn parse_numbers(arguments: &Arguments) -> Result<ArrayRef> {
     let pattern = Pattern::compile(arguments.get_literal(1))?;
-    let parse = |text| NumberReader::new(&pattern, text).read_number();
-    let texts = arguments.get_texts(0)?;
-    let numbers = texts.iter().map(|text| text.map(parse).transpose());
-    arguments.finish(numbers.collect::<Result<Decimal128Array>>()?)
+    arguments.map_texts(|[text]| NumberReader::new(&pattern, text).read_number().map(Some))
 }
 
 /// Each item of the pattern consumes one character, which is ignored unless it fits there.
@@ -45,8 +35,8 @@ impl<'a> NumberReader<'a> {
         }
     }
 
-    /// Returns the digits of the number at the pattern's scale.
-    fn read_number(mut self) -> Result<i128> {
+    /// Returns the number as a literal, with the fractional digits that the text has.
+    fn read_number(mut self) -> Result<String> {
         let text = self.rest.as_str();
         for item in &self.pattern.items {
             match item {
@@ -65,15 +55,13 @@ impl<'a> NumberReader<'a> {
         if self.digits.is_empty() {
             return Err(create_input_error("numeric", text));
         }
-        let missing_count = self.pattern.fraction_width - self.count_fraction_digits();
-        let digits = self.digits.parse().ok().and_then(|it| rescale(it, missing_count as i32));
-        let width = self.pattern.integer_width + self.pattern.fraction_width;
-        match digits.and_then(|digits| fit_decimal(digits, 0)) {
-            Some((digits, precision, _)) if usize::from(precision) <= width => {
-                Ok(if self.is_negative == Some(true) { -digits } else { digits })
-            }
-            _ => Err(create_range_error("numeric")),
+        let (integer, fraction) =
+            self.digits.split_at(self.point_index.unwrap_or(self.digits.len()));
+        if integer.trim_start_matches('0').len() > self.pattern.integer_width {
+            return Err(create_range_error("numeric"));
         }
+        let sign = if self.is_negative == Some(true) { "-" } else { "" };
+        Ok(format!("{sign}0{integer}.{fraction}"))
     }
 
     fn read_position(&mut self, item: Item) {

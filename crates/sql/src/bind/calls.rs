@@ -11,6 +11,7 @@ use itertools::Itertools;
 use super::scope::{Clause, PendingCall, Scope, any_reference, reads_calls};
 use super::{Binder, create_invalid_error};
 use crate::optimize::attach_number;
+use crate::optimize::plans::is_same_expr;
 use crate::types::{Bound, SqlType};
 
 /// `grouping` returns one bit of an `integer` for each argument.
@@ -91,7 +92,9 @@ impl Scope {
             let message = format!("{} function calls cannot {problem}", kind.get_name());
             return Err(create_invalid_error(message));
         }
-        if let Some(call) = self.get_calls_mut(kind).iter().find(|call| call.expr == expr) {
+        if let Some(call) =
+            self.get_calls_mut(kind).iter().find(|call| is_same_expr(&call.expr, &expr))
+        {
             return Ok(Bound { expr: Expr::Column(call.column.clone()), sql_type });
         }
         let name = match &expr {

@@ -166,13 +166,14 @@ fn count_scans(plan: &LogicalPlan, id: MaterializedCteId) -> usize {
 }
 
 /// Returns whether `plan` does more than filter and join, so that two evaluations may differ, as those
-/// of a `LIMIT` do.
+/// of a `LIMIT`, or of an `ASOF` join with ties, do.
 fn may_vary(plan: &LogicalPlan) -> bool {
     any_operator(plan, |operator| match operator {
         LogicalPlan::Aggregate(aggregate) => !aggregate.aggr_expr.is_empty(),
-        LogicalPlan::Distinct(Distinct::On(_)) | LogicalPlan::Limit(_) | LogicalPlan::Window(_) => {
-            true
-        }
+        LogicalPlan::AsOfJoin(_)
+        | LogicalPlan::Distinct(Distinct::On(_))
+        | LogicalPlan::Limit(_)
+        | LogicalPlan::Window(_) => true,
         _ => false,
     })
 }

@@ -14,6 +14,7 @@ use super::scope::Clause;
 use super::views::origins::check_positions;
 use super::{Binder, OutputColumn, create_invalid_error};
 use crate::optimize::plans::get_subquery_mut;
+use crate::optimize::plans::is_same_expr;
 use crate::parse::{fold_identifier, fold_object_name};
 use crate::types::keys::get_sorted_value;
 use crate::types::{Bound, Kind, TEXT};
@@ -104,7 +105,7 @@ impl Binder<'_> {
         let form = self.create_key_form(expr)?;
         for (index, key) in keys.into_iter().enumerate() {
             if mem::discriminant(key) == mem::discriminant(expr)
-                && self.create_key_form(key)? == form
+                && is_same_expr(&*self.create_key_form(key)?, &form)
             {
                 return Ok(Some(index));
             }

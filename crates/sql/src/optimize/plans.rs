@@ -100,6 +100,19 @@ pub(crate) fn has_at_most_one_row(plan: &LogicalPlan) -> bool {
     }
 }
 
+/// Like `==`, which takes a `timestamp` constant for a `timestamptz` with the same stored value.
+pub(crate) fn is_same_expr(left: &Expr, right: &Expr) -> bool {
+    let list_literal_types = |expr| {
+        let mut types = Vec::new();
+        any_node(expr, |node| {
+            types.extend(node.as_literal().map(|it| it.data_type()));
+            false
+        });
+        types
+    };
+    left == right && list_literal_types(left) == list_literal_types(right)
+}
+
 /// Simplifies `expr`. One that fails is returned unchanged, to fail only if a row evaluates it.
 pub(crate) fn simplify_expression(expr: Expr, schema: &DFSchemaRef) -> Expr {
     coerce_and_simplify(expr.clone().unalias_nested().data, schema).unwrap_or(expr)

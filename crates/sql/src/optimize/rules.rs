@@ -45,6 +45,7 @@ use super::extreme_rows::hint_extreme_rows;
 use super::full_joins::split_unmatched_full_join;
 use super::function_rule::{FunctionRule, LogicalRule, create_rule, guard_rule};
 use super::guards::dependencies::remove_false_dependencies;
+use super::guards::equal_timestamps::{merge_keys, merge_subexpressions};
 use super::guards::filter_pushdown::push_down_filter;
 use super::guards::join_keys::rename_join_keys;
 use super::guards::limits::{eliminate_limit, push_down_limit};
@@ -91,7 +92,7 @@ pub(crate) fn create_logical_rules() -> Vec<LogicalRule> {
         Arc::new(EliminateJoin::new()),
         guard_rule(ExtractEquijoinPredicate::new(), extract_equijoin_predicate),
         Arc::clone(&dependency_rule),
-        Arc::new(EliminateDuplicatedExpr::new()),
+        guard_rule(EliminateDuplicatedExpr::new(), merge_keys),
         Arc::new(EliminateFilter::new()),
         Arc::new(EliminateCrossJoin::new()),
         guard_rule(EliminateLimit::new(), eliminate_limit),
@@ -107,7 +108,7 @@ pub(crate) fn create_logical_rules() -> Vec<LogicalRule> {
         create_rule("split_unmatched_full_joins", Some(BottomUp), split_unmatched_full_join),
         Arc::new(EliminateAggregateDistinct::new()),
         Arc::new(EliminateGroupByConstant::new()),
-        Arc::new(CommonSubexprEliminate::new()),
+        guard_rule(CommonSubexprEliminate::new(), merge_subexpressions),
         Arc::clone(&dependency_rule),
         Arc::new(OptimizeProjections::new()),
         FunctionRule::create("project_volatile_calls", None, project_merged_calls),

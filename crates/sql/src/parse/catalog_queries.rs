@@ -102,8 +102,7 @@ impl Visitor for Finder {
         match &fold_object_name(name)[..] {
             _ if args.is_some() => self.has_catalog_expression |= is_catalog_function(name),
             [table] if self.common_tables.contains(table) => {}
-            // pg_catalog is the first namespace of every search path.
-            [table] if table.starts_with(CATALOG_PREFIX) => return ControlFlow::Break(()),
+            [table] if crate::names::is_system_table(table) => return ControlFlow::Break(()),
             [.., namespace, _]
                 if namespace == "pg_catalog"
                     || namespace == "information_schema" && !self.is_trino =>

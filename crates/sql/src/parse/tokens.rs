@@ -69,11 +69,22 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
             {
                 rewritten.push(locate(Token::make_word(ALL_FIELDS_MARKER, Some('"'))));
             }
-            // The parser would skip the precision.
-            (Token::RParen, Some(Token::SingleQuotedString(_)))
-                if get_previous_keyword(3) == Keyword::INTERVAL =>
+            // The parser would skip the precision of `INTERVAL(p) 'text'`, so that becomes a cast.
+            (Token::SingleQuotedString(_), _)
+                if get_previous_keyword(4) == Keyword::INTERVAL
+                    && tokens[index - 1] == Token::RParen
+                    && tokens[index - 3] == Token::LParen =>
             {
-                return Err(create_unsupported_error("an interval with a precision"));
+                let type_name = rewritten.split_off(rewritten.len() - 4);
+                let start = [
+                    Token::make_keyword("CAST"),
+                    Token::LParen,
+                    current.token.clone(),
+                    Token::make_keyword("AS"),
+                ];
+                rewritten.extend(
+                    start.map(locate).into_iter().chain(type_name).chain([locate(Token::RParen)]),
+                );
             }
             // `trim([BOTH | LEADING | TRAILING] FROM x)` means the same without `FROM`.
             (Token::Word(word), _)
@@ -181,10 +192,13 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
                         Keyword::FROM | Keyword::JOIN | Keyword::USING
                     )
                     && !ends_from_item(next) => {}
-            // The parser refuses `COLLATE` after a cast. These collations change nothing.
+            // The parser refuses `COLLATE` after a cast. These collations change nothing, except that a
+            // sort key with one is an expression, and so names no output column.
             (Token::Word(word), _)
                 if get_previous_keyword(1) == Keyword::COLLATE
-                    && COLLATIONS.contains(&word.value.as_str()) =>
+                    && COLLATIONS.contains(&word.value.as_str())
+                    && !matches!(&tokens[..index], [.., start, TokenWithSpan { token: Token::Word(_), .. }, _]
+                        if *start == Token::Comma || get_previous_keyword(3) == Keyword::BY) =>
             {
                 rewritten.pop();
             }

@@ -6,7 +6,7 @@ use datafusion::logical_expr::lit;
 use datafusion::sql::sqlparser::ast::{
     self, ArrayElemTypeDef, CharacterLength, ExactNumberInfo, TimezoneInfo,
 };
-use shoal_functions::{bits, characters, datetime};
+use shoal_functions::{bits, characters, datetime, interval};
 
 use super::arrays::map_elements;
 use super::numeric::NUMERIC;
@@ -101,7 +101,8 @@ impl Typer {
                     text.with_modifier(Modifier::Padded(length))
                 })
             }
-            &(Name::Time(Some(precision @ ..MAX_TIME_PRECISION), _)
+            &(Name::Interval { precision: Some(precision @ ..MAX_TIME_PRECISION), .. }
+            | Name::Time(Some(precision @ ..MAX_TIME_PRECISION), _)
             | Name::Timestamp(Some(precision @ ..MAX_TIME_PRECISION), _)) => {
                 round_fraction(value, precision)
             }
@@ -167,7 +168,7 @@ impl Typer {
             Name::Time(_, TimezoneInfo::None | WithoutTimeZone) => TIME,
             Name::Timestamp(_, TimezoneInfo::None | WithoutTimeZone) => TIMESTAMP,
             Name::Timestamp(..) => create_timestamptz_type(),
-            Name::Interval { fields: None, precision: None } => INTERVAL,
+            Name::Interval { fields: None, .. } => INTERVAL,
             Name::Custom(name, modifiers) if modifiers.is_empty() => match fold_type_name(name)
                 .as_str()
             {
@@ -188,8 +189,15 @@ impl Typer {
     }
 }
 
-/// Rounds a time or a timestamp to `precision` fractional digits.
+/// Rounds an interval, a time or a timestamp to `precision` fractional digits.
 pub(super) fn round_fraction(value: Bound, precision: u64) -> Result<Bound> {
+    if value.get_kind() == Kind::Interval {
+        return call_kernel(
+            interval::ROUND_SECONDS,
+            [value.expr, lit(precision.to_string())],
+            &INTERVAL,
+        );
+    }
     let unit_micros = lit(10_i64.pow((MAX_TIME_PRECISION - precision) as u32));
     call_kernel(datetime::ROUND_FRACTION, [value.expr, unit_micros], &value.sql_type.data_type)
 }

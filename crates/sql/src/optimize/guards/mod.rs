@@ -1,6 +1,7 @@
 //! Replacements for the optimiser rules of DataFusion that have defects.
 
 pub(crate) mod dependencies;
+pub(super) mod equal_timestamps;
 pub(super) mod filter_pushdown;
 mod inferred_conditions;
 pub(super) mod join_keys;

@@ -7,7 +7,7 @@ use itertools::Itertools;
 use shoal_functions::{Kernel, decimals, patterns};
 
 use super::operators::{MAX_UNPROVEN_SCALE, select_inexact_scale};
-use super::{DigitLimits, MAX_PRECISION, NUMERIC, widen_numeric};
+use super::{DigitLimits, NUMERIC, widen_numeric};
 use crate::types::{Bound, Kind, SqlType, TEXT, Typer, call_kernel, list_exprs};
 
 impl Typer {
@@ -159,9 +159,8 @@ impl Typer {
         let text = self.expect_text("to_number", text)?;
         match self.expect_constant_text("the pattern of to_number", pattern)? {
             Some(pattern) if !pattern.is_empty() => {
-                let data_type =
-                    DataType::Decimal128(MAX_PRECISION, patterns::count_fraction_digits(&pattern)?);
-                call_kernel(patterns::PARSE_NUMBER, [text, lit(pattern)], &data_type)
+                let literal = call_kernel(patterns::PARSE_NUMBER, [text, lit(pattern)], &TEXT)?;
+                call_kernel(decimals::FROM_TEXT, [literal.expr], &NUMERIC)
             }
             _ => Bound::create_null(&NUMERIC),
         }
