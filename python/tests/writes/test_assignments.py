@@ -73,7 +73,7 @@ def test_trinos_dialect_refuses_a_number_for_text(trino_cursor):
 def test_column_keeps_its_precision_and_length(connection, is_temporary):
     name = "pg_temp.declared" if is_temporary else create_name()
     columns = "a timestamp(0), b timestamptz(3), c time(0), d timestamp(0)[], e char(4)"
-    connection.execute(f"CREATE TABLE {name} ({columns})")
+    connection.execute(f"BEGIN; CREATE TABLE {name} ({columns}); COMMIT")
     values = ["2024-01-31 23:59:59.7", "2024-01-31 10:00:00.12345Z", "10:00:00.6"]
     values += ['{"2024-01-01 00:00:00.5"}', "ab "]
     connection.execute(f"INSERT INTO {name} VALUES (%s, %s, %s, %s, %s)", values)
@@ -90,7 +90,8 @@ def test_column_keeps_its_precision_and_length(connection, is_temporary):
 
 def test_replaced_table_has_the_precision_of_its_new_definition(connection):
     name, value = create_name(), "'2024-01-01 00:00:00.7'"
-    connection.execute(f"CREATE TABLE {name} AS SELECT NULL::timestamp(0) AS v")
+    with connection.transaction():
+        connection.execute(f"CREATE TABLE {name} AS SELECT NULL::timestamp(0) AS v")
     connection.execute(f"UPDATE {name} SET v = {value}")
     assert fetch_rows(connection, f"SELECT v::time::text FROM {name}") == [("00:00:01",)]
     connection.execute(f"CREATE OR REPLACE TABLE {name} (v timestamp)")
@@ -107,7 +108,7 @@ def test_char_column_keeps_its_padding_in_a_conditional_and_an_aggregate(connect
 
 def test_numeric_without_precision_is_not_rounded(connection):
     name, long_number = create_name(), "0.123456789012345678901"
-    connection.execute(f"CREATE TABLE {name} (v numeric, list numeric[])")
+    connection.execute(f"BEGIN; CREATE TABLE {name} (v numeric, list numeric[]); COMMIT")
     connection.execute(f"INSERT INTO {name} VALUES (1 / 3.0, '{{2.5}}'), (1.5{'0' * 30}, NULL)")
     for sql in [
         f"INSERT INTO {name} VALUES ({long_number})",
