@@ -31,7 +31,7 @@ _TYPE_WEIGHTS = dict(zip(Type, (8, 3, 2, 1, 1, 1, 1, 1), strict=True))
 _LITERALS: Templates = {
     Type.INTEGER: ("1", "0", "2", "3", "5", "(-1)", "20"),
     Type.TEXT: [f"'{text}'" for text in TEXTS],
-    Type.DECIMAL: ("1.00", "0.25", "(-2.00)", "3.50"),
+    Type.DECIMAL: ("1.00", "0.25", "(-2.00)", "3.50", "0.00"),
     Type.FLOAT: ("1::float8", "0::float8", "0.25::float8", "7.75::float8"),
     Type.DATE: ("DATE '2023-12-25'", "DATE '2024-01-01'", "DATE '2024-02-29'"),
     Type.BOOLEAN: ("true", "false"),
@@ -66,6 +66,14 @@ _QUOTIENTS = (
     *("((ARRAY[$DECIMAL / 3, $DECIMAL])[1] / 7)", "((ROW($DECIMAL / 7, $INTEGER)).f1 / 3)"),
     *("(coalesce($DECIMAL / 300000, $INTEGER) * 3)", "($DECIMAL / 7 % 2 / 3)"),
 )
+# An optimiser may replace each operation with an operand, which has another type.
+_IDENTITIES = tuple(
+    f"(CASE WHEN $BOOLEAN THEN {operation} ELSE $DECIMAL * 1.19 END)"
+    for operation in (
+        *("coalesce($DECIMAL, 1.50) * 0.00", "0.0 * coalesce($INTEGER, 2)", "$DECIMAL * 1.0"),
+        *("coalesce($INTEGER, 2) % 1.0", "$DECIMAL + 0.000"),
+    )
+)
 _FUNCTIONS: Templates = {
     Type.INTEGER: (
         *("($SAME + $SAME)", "($SAME - $SAME)", "($SAME * 2)", "($SAME % 3)", "($SAME / 4)"),
@@ -73,6 +81,7 @@ _FUNCTIONS: Templates = {
         *("($DECIMAL)::bigint", "extract(month FROM $DATE)::integer"),
         *("extract(hour FROM $TIMESTAMP)::integer", "extract(isodow FROM $TIMESTAMP)::integer"),
         *("extract(hour FROM $TIMESTAMPTZ)::integer", "extract(day FROM $TIMESTAMPTZ)::integer"),
+        *("($SAME * 0::bigint)", "(coalesce($SAME, 1) % 1)", "($SAME / 1)", "($SAME & 0::bigint)"),
         *("($SAME / nullif($SAME, 0))", "(ROW($DECIMAL, $SAME)).f2"),
         *(f"($SAME * {constant})" for constant in VOLATILE_CONSTANTS),
     ),
@@ -81,15 +90,17 @@ _FUNCTIONS: Templates = {
         "upper($SAME)",
         "substr($SAME, 1, 2)",
         "($INTEGER)::text",
-        *(f"{quotient}::text" for quotient in _QUOTIENTS),
+        *(f"{quotient}::text" for quotient in _QUOTIENTS + _IDENTITIES),
         "to_jsonb(ARRAY[$DECIMAL / 3, $INTEGER])::text",
+        "(SELECT w::text FROM (SELECT $INTEGER AS a, $DECIMAL AS b) w)",
+        "(SELECT to_jsonb(w)::text FROM (SELECT $DATE AS a, ($SAME)::text AS b) w)",
     ),
     Type.DECIMAL: (
         "($SAME + $SAME)",
         "($SAME - $INTEGER)",
         "($SAME * 3)",
         "round($SAME, 1)::numeric(20, 2)",
-        *(f"round({quotient}, 2)" for quotient in _QUOTIENTS),
+        *(f"round({quotient}, 2)" for quotient in _QUOTIENTS + _IDENTITIES),
     ),
     Type.FLOAT: ("($SAME + $SAME)", "($SAME * 2)", "abs($SAME)", "($INTEGER)::float8"),
     Type.DATE: (
