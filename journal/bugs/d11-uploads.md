@@ -21,6 +21,8 @@ the columns for the users of the other, so this is the one case that is refused 
 **Odd files.** One CSV file was rewritten in 68 ways and loaded through psql. 28 gave the expected rows, and 28 an error with the line and the cause. The others were loaded as written, including a row of totals.
 psql itself drops the rest of a line after a NUL byte, which no server can see.
 
+**Not done.** pandas' `if_exists="delete_rows"` sends `DELETE` inside a transaction, which is refused with `25001`. Deferring a `DELETE` would be a new feature. The manual no longer claims that mode without autocommit.
+
 **Ruled out.** `adbc_ingest` of a table without a batch sends no message at all, so the node cannot know the table. The error now says so. A row of only delimiters is NULLs in PostgreSQL too.
 
 **Tests.** `python/tests/writes/test_uploaded_values.py`. It replaces `test_header_orders_the_columns_and_blank_values_are_null`.

@@ -40,7 +40,7 @@ def list_rows(nodes, column):
 def test_error_waits_for_a_slow_write_of_its_row(binary_directory, start_stand_in, sql, sqlstate):
     def delay_spool(request, body):
         if request.command == "PUT" and "_pending" in request.path:
-            time.sleep(0.15)
+            time.sleep(0.4)
         return forward_request(store, request, body)
 
     def is_answered_before_timeout():
