@@ -1,0 +1,61 @@
+"""Statements that take far more than their size requires. Each test is expected to fail."""
+
+from collections.abc import Iterator
+
+import numpy as np
+import psycopg
+import pytest
+import requests
+
+from support.local_nodes import LocalNodes, connect_postgres
+from support.nodes import TIMEOUT_SECONDS
+
+PARTITION_COUNT = 200
+
+
+@pytest.fixture(scope="module")
+def nodes(binary_directory, tmp_path_factory) -> Iterator[LocalNodes]:
+    directory = tmp_path_factory.mktemp("resources")
+    with LocalNodes(binary_directory, directory, memory_limit="512MiB") as nodes:
+        nodes.start_node("--allow-writes")
+        yield nodes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="M1: a writer closes for each row")
+def test_partitioned_write_makes_few_files_for_each_partition(nodes):
+    rows = np.arange(4 * PARTITION_COUNT)
+    columns = {f"c{index}": rows * index for index in range(18)}
+    nodes.write_table("db.source", columns | {"day": rows % PARTITION_COUNT})
+    with connect_postgres(nodes.nodes[0]) as connection:
+        connection.execute("CREATE TABLE db.daily PARTITIONED BY (day) AS TABLE db.source")
+        (file_count,) = connection.execute('SELECT count(*) FROM db."daily$files"').fetchone()
+    assert file_count <= 2 * PARTITION_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="M3: pages count Arrow's bytes")
+def test_trino_page_of_booleans_has_about_five_megabytes(nodes):
+    nodes.write_table("db.flags", {f"c{index}": np.zeros(200_000, bool) for index in range(20)})
+    options = {"headers": {"X-Trino-User": "analyst"}, "timeout": TIMEOUT_SECONDS}
+    url = f"http://{nodes.nodes[0]['http']}/v1/statement"
+    response = requests.post(url, "SELECT * FROM db.flags", **options)
+    while url := response.json().get("nextUri"):
+        response = requests.get(url, **options)
+        assert len(response.content) < 10 << 20
+
+
+@pytest.mark.xfail(
+    strict=True, raises=psycopg.errors.QueryCanceled, reason="M6: each matching pair is visited"
+)
+def test_semi_join_on_a_float_key_is_not_quadratic(nodes):
+    nodes.write_table("db.visits", {"tenant": np.arange(500_000) % 2 * 0.5})
+    sql = "SELECT count(*) FROM db.visits WHERE tenant IN (SELECT tenant FROM db.visits)"
+    with connect_postgres(nodes.nodes[0]) as connection:
+        connection.execute("SET statement_timeout = '2s'")
+        assert connection.execute(sql).fetchall() == [(500_000,)]
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.OperationalError, reason="M5: planning panics")
+def test_constant_time_plus_an_interval(nodes):
+    sql = "WITH s AS (SELECT time '08:00' AS at) SELECT (at + interval '8 hours')::text FROM s"
+    with connect_postgres(nodes.nodes[0]) as connection:
+        assert connection.execute(sql).fetchall() == [("16:00:00",)]
