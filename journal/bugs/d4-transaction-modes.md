@@ -14,6 +14,9 @@ After the first query or savepoint they can only be restricted. An implicit tran
 the state that they remove. Temporary DDL skipped the check: confirmed and fixed. Trino's `START TRANSACTION` ignored a default of `repeatable read`, and a
 nested one replaced a read-only transaction: both are refused now.
 
+A tester saw ADBC's Flight SQL `rollback()` succeed and undo nothing. No request reaches the node: `GetSqlInfo` says that there are no transactions, so
+`adbc_driver_manager.dbapi` warns as it connects, turns autocommit on, and makes `rollback()` return at once. Only Flight SQL transactions, a new feature, would change that.
+
 **Test.** `python/tests/writes/test_transactions.py` compares 20 scripts with PostgreSQL, and tries each protocol.
 
 **Cost.** A session whose default is `repeatable read` has all its queries driven by its own node, also outside `BEGIN`. Clients of Trino's protocol that

@@ -1,5 +1,6 @@
 //! Records a write's idempotency key in its snapshot. A ledger that lacks the key's query, as after a
-//! restore or with a missing mount, then still does not repeat the write.
+//! restore or with a missing mount, then still does not repeat the write. Without a key, the query's ID
+//! serves as one, since a client of Trino's protocol repeats a write under that.
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -23,7 +24,7 @@ impl KeyRecord {
         let marker = header.write.as_ref()?;
         let ObjectIdentity { version, .. } = marker.ledger_identity.as_ref()?;
         Some(Self {
-            hash: marker.binding?.hash.to_string(),
+            hash: marker.binding.map_or(header.query_id, |it| it.hash).to_string(),
             ledger_version: version.clone(),
             accepted_at: header.accepted_at,
             expires_at: header.accepted_at + header.retention?,

@@ -17,7 +17,7 @@ pub struct WritePlan {
     pub change: Change,
     /// `None` if no row is written.
     pub layout: Option<FileLayout>,
-    /// The commit sets it, if the write has an idempotency key.
+    /// The commit sets it.
     #[serde(default)]
     pub key: Option<crate::KeyRecord>,
 }

@@ -20,6 +20,8 @@ pub enum PageOutcome {
         rows: QueryResult,
         /// The `part_index` of the next page, unless this is the last.
         next_part_index: Option<usize>,
+        /// Differs if a restored ledger has run the query again, and saved its rows in other parts.
+        result_digest: u64,
     },
 }
 

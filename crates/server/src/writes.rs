@@ -74,6 +74,14 @@ pub fn report_unknown_outcome(query_id: QueryId, cause: &Error) -> Error {
     Error::new(ErrorKind::UnknownOutcome, message)
 }
 
+/// Returns whether `query` is an `INSERT … VALUES` without a subquery.
+pub(crate) fn is_constant_insert(query: &shoal_sql::Query) -> bool {
+    query.get_write().is_some_and(|it| matches!(it.action, WriteAction::Insert))
+        && !query.has_tables()
+        && !query.may_call_function("select")
+        && query.inspect_tree(|it| matches!(*it.body, SetExpr::Values(_)))
+}
+
 impl QueryRequest {
     /// Returns whether the statement changes a catalog, and not only its session.
     pub fn is_catalog_write(&self) -> bool {
@@ -87,11 +95,7 @@ impl QueryRequest {
         self.session.check_write_access(write)?;
         let effect = self.session.get_temporary_objects()?.check_write(name, write)?;
         // pandas and Ibis send one statement for each row, which must not cost a write to the ledger.
-        let is_constant = matches!(write.action, WriteAction::Insert)
-            && !self.query.has_tables()
-            && !self.query.may_call_function("select")
-            && self.query.inspect_tree(|it| matches!(*it.body, SetExpr::Values(_)));
-        Ok(Some(if is_constant { WriteEffect::Definition } else { effect }))
+        Ok(Some(if is_constant_insert(&self.query) { WriteEffect::Definition } else { effect }))
     }
 
     /// Lets the statement read `upload` as [`UPLOAD_TABLE`].

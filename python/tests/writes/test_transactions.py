@@ -134,6 +134,39 @@ def test_implicit_transaction_is_repeatable_and_sees_its_writes(writer, connecti
     assert list_ids(writer, table) == [1, 2, 3, 4, 5, 6]
 
 
+def test_batch_of_inserts_commits_as_one_write(cluster, writer, connection, table):
+    sql = f"INSERT INTO {table} VALUES (100 / %s)"
+    with pytest.raises(errors.DivisionByZero):
+        writer.cursor().executemany(sql, [[25], [20], [0], [10]])
+    assert list_ids(connection, table) == [1, 2, 3]
+    writer.cursor().executemany(sql, [[25], [20], [10]])
+    assert list_ids(connection, table) == [1, 2, 3, 4, 5, 10]
+    assert len(cluster.load_table(table).snapshots()) == 2
+
+
+def test_pipeline_runs_any_sequence_of_writes(writer, connection, table):
+    connection.execute(f"CREATE TABLE {table}_other (id int)")
+    with writer.pipeline():
+        for target, value in [(table, 4), (table, 5), (f"{table}_other", 6), (table, 7)]:
+            writer.execute(f"INSERT INTO {target} VALUES (%s)", [value])
+        writer.execute(f"DELETE FROM {table} WHERE id IN (1, 5)")
+        writer.execute(f"INSERT INTO {table} VALUES (8)")
+        assert list_ids(writer, table) == [2, 3, 4, 7, 8]
+        writer.execute(f"INSERT INTO {table} VALUES (9)")
+        writer.execute("ROLLBACK")
+    assert list_ids(connection, table) == [2, 3, 4, 7, 8]
+    assert list_ids(connection, f"{table}_other") == [6]
+    with pytest.raises(errors.DivisionByZero, match="are not rolled back: 1"):
+        writer.execute(f"DELETE FROM {table}; SELECT 1 / 0")
+
+
+@pytest.mark.xfail(strict=True, reason="each UPDATE of a batch commits by itself")
+def test_failed_batch_of_updates_changes_nothing(connection, table):
+    with pytest.raises(errors.DivisionByZero):
+        connection.cursor().executemany(f"UPDATE {table} SET id = 100 / %s", [[25], [0]])
+    assert list_ids(connection, table) == [1, 2, 3]
+
+
 def find_sqlstate(connection, sql):
     try:
         connection.execute(sql)

@@ -1,6 +1,7 @@
 """A write's client gets its outcome or 40003, and only the client's node decides what it may do."""
 
 import os
+import shutil
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -17,6 +18,7 @@ from support.http_mocks import forward_request, run_http_server
 from support.local_nodes import PASSWORD, call_api, connect_postgres, run_query, submit_query
 from support.nodes import get_metric, wait_until
 from support.protocols import query_flight, query_http, query_trino
+from support.trino_client import NUMBERS
 from support.writable_clusters import WritableCluster
 
 OWNER = "tables = ['db.*'], write_tables = ['db.*']"
@@ -260,8 +262,7 @@ def test_write_whose_accept_is_unconfirmed_has_an_unknown_outcome(
                 return ACCESS_DENIED
             return forward()
 
-        url, headers = f"http://{node['http']}/v1/statement", {"X-Trino-User": "analyst"}
-        unstarted = requests.post(url, "SELECT 1", headers=headers).json()
+        unstarted = post_statement(node, "SELECT 1")
         node["intercept"] = deny_after_accept
         with pytest.raises(psycopg.Error, match="query_result") as caught:
             execute(node, "INSERT INTO db.t VALUES (1)")
@@ -270,16 +271,42 @@ def test_write_whose_accept_is_unconfirmed_has_an_unknown_outcome(
         assert not requests.delete(unstarted["nextUri"]).ok
 
 
+def post_statement(node, sql):
+    url, headers = f"http://{node['http']}/v1/statement", {"X-Trino-User": "analyst"}
+    return requests.post(url, sql, headers=headers).json()
+
+
+def fetch_page(node, page):
+    """Return the next page that has rows or is the last."""
+    while "nextUri" in page:
+        page = requests.get(f"http://{node['http']}/{page['nextUri'].split('/', 3)[3]}").json()
+        if "data" in page:
+            break
+    return page
+
+
+def test_trino_client_continues_on_a_restored_ledger(binary_directory, stand_in, tmp_path):
+    with run_cluster(binary_directory, stand_in, tmp_path) as cluster:
+        old = cluster.start_node()
+        execute(old, "CREATE TABLE db.t (id int)")
+        insert = post_statement(old, "INSERT INTO db.t VALUES 1")
+        query = post_statement(
+            old, f"SELECT random() FROM {NUMBERS} x(a), UNNEST(sequence(1, 99)) y(b)"
+        )
+        ledger = stand_in.root / cluster.ledger_url.removeprefix("s3://")
+        shutil.copytree(ledger, f"{ledger}-copy")
+        assert fetch_page(old, insert)["updateCount"] == 1
+        first_page = fetch_page(old, query)
+        os.kill(old["pid"], signal.SIGKILL)
+
+        cluster.ledger_url += "-copy"
+        new = cluster.start_node()
+        assert (fetch_page(new, insert)["updateCount"], cluster.count_rows("db.t")) == (1, 1)
+        assert "data" in fetch_page(new, query)
+        assert fetch_page(new, first_page).get("error", {}).get("sqlState") == "42704"
+
+
 def test_trino_write_continues_under_another_peer_secret(binary_directory, stand_in, tmp_path):
-    def fetch_page(node, page):
-        path = page["nextUri"].split("/", 3)[3]
-        return requests.get(f"http://{node['http']}/{path}").json()
-
-    def fetch_last_page(node, page):
-        while "nextUri" in page:
-            page = fetch_page(node, page)
-        return page
-
     with run_cluster(binary_directory, stand_in, tmp_path) as cluster:
         nodes = []
         for letter in "ab":
@@ -288,12 +315,9 @@ def test_trino_write_continues_under_another_peer_secret(binary_directory, stand
             nodes.append(cluster.start_node())
         old, new = nodes
         execute(old, "CREATE TABLE db.t (id int)")
-        url, headers = f"http://{old['http']}/v1/statement", {"X-Trino-User": "analyst"}
-        started, unstarted = (
-            requests.post(url, "INSERT INTO db.t VALUES 1", headers=headers).json() for _ in "ab"
-        )
-        assert fetch_last_page(old, started)["updateCount"] == 1
-        assert fetch_last_page(new, started)["updateCount"] == 1
-        assert "another peer_secret" in fetch_last_page(new, unstarted)["error"]["message"]
-        assert "error" in fetch_last_page(old, unstarted)
+        started, unstarted = (post_statement(old, "INSERT INTO db.t VALUES 1") for _ in range(2))
+        assert fetch_page(old, started)["updateCount"] == 1
+        assert fetch_page(new, started)["updateCount"] == 1
+        assert "another peer_secret" in fetch_page(new, unstarted)["error"]["message"]
+        assert "error" in fetch_page(old, unstarted)
         assert cluster.count_rows("db.t") == 1

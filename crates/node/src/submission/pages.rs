@@ -90,10 +90,11 @@ impl NodeService {
             return Ok(PageOutcome::Running);
         };
         let manifest = manifest?;
-        let (page, next_part_index) = match self.owners.check_outcome(user, &manifest)? {
-            Ok(result) => select_page(result, part_index),
-            Err(error) => return Ok(PageOutcome::Failed(error)),
-        };
+        let ((page, next_part_index), result_digest) =
+            match self.owners.check_outcome(user, &manifest)? {
+                Ok(result) => (select_page(result, part_index), compute_result_digest(result)),
+                Err(error) => return Ok(PageOutcome::Failed(error)),
+            };
         let permit = self.results.try_admit_transfer(user, estimate_transfer_bytes(&page));
         let permit = permit.ok_or_else(|| {
             let message =
@@ -101,8 +102,13 @@ impl NodeService {
             Error::new(ErrorKind::TooManyConnections, message)
         })?;
         let rows = self.results.read_result(permit, page, &self.forwarder).await?;
-        Ok(PageOutcome::Rows { rows, next_part_index })
+        Ok(PageOutcome::Rows { rows, next_part_index, result_digest })
     }
+}
+
+fn compute_result_digest(result: &SavedResult) -> u64 {
+    let hash = result.files.iter().fold(Sha256::new(), |hash, it| hash.chain_update(&it.checksum));
+    u64::from_le_bytes(*hash.finalize().first_chunk().expect("SHA-256 has 32 bytes"))
 }
 
 /// Returns the page that starts at the file `part_index`, and the first file of the next page.

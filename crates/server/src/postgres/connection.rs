@@ -41,6 +41,10 @@ pub(super) struct Connection {
     /// Whether a cancel request reached a query of this exchange. If that query had already
     /// succeeded, the next statement fails instead.
     pub(super) is_exchange_cancelled: bool,
+    /// Whether the current statement is an `INSERT` that another follows before `Sync`.
+    pub(super) is_batched: bool,
+    /// The writes to a catalog that have committed in this exchange.
+    pub(super) committed_write_count: usize,
     pub(super) transaction: Transaction,
     pub(super) users: UserWatcher,
     /// The unnamed statement and the unnamed portal have the empty name.
@@ -75,6 +79,8 @@ impl Connection {
             service,
             cancel,
             is_exchange_cancelled: false,
+            is_batched: false,
+            committed_write_count: 0,
             transaction: Transaction::new(session, memory.clone()),
             memory,
             message_permit: None,
@@ -119,17 +125,20 @@ impl Connection {
                 Request::Query(_) => true,
                 _ => false,
             };
-            let result = match check {
+            let mut result = match check {
                 Ok(()) => self.handle_request(request).await,
                 Err(error) => Err(error.into()),
             };
+            if ends_exchange && result.is_ok() {
+                result = self.end_batch(None).await;
+            }
             (self.message_permit, self.tree_permit, self.parameter_permit) = (None, None, None);
             match result {
                 Ok(()) => {}
                 Err(Failure::Connection(error)) => return Err(error),
                 Err(Failure::Statement(error)) => {
                     self.abort_transaction();
-                    self.wire.write_error(&error)?;
+                    self.wire.write_error(&self.add_committed_writes(error))?;
                     is_discarding = true;
                 }
             }
@@ -292,6 +301,7 @@ impl Connection {
         if self.transaction.status == TransactionStatus::Idle {
             self.finish_transaction(true);
         }
+        self.committed_write_count = 0;
         self.report_settings()?;
         self.wire.write_message(ReadyForQuery::new(self.transaction.status))
     }

@@ -4,6 +4,7 @@
 //! own, so that rows are encoded straight into the socket's buffer and a query's ID reaches the
 //! client while the query runs.
 
+mod batches;
 mod closing;
 mod connection;
 mod copy;

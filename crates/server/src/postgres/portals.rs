@@ -183,7 +183,10 @@ impl Connection {
         self.parameter_permit = portal.parameter_permit.take();
         let parsed = self.load_statement(statement).await?;
         let parsed = parsed.ok_or_else(|| create_state_error(name, "cannot be run"))?;
-        let result = match self.run_statement(parsed, parameters).await? {
+        self.is_batched = self.may_begin_batch(&parsed).await?;
+        let outcome = self.run_statement(parsed, parameters).await;
+        self.is_batched = false;
+        let result = match outcome? {
             Outcome::Complete(tag) => return Ok(self.write_completion(tag).map(|()| None)?),
             Outcome::Rows(result) => result,
         };

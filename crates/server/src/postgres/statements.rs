@@ -33,6 +33,7 @@ impl Connection {
         allows_ambiguous_types: bool,
     ) -> Result<(Vec<DataType>, Option<SchemaRef>), Failure> {
         self.users.apply_changes(&mut self.transaction);
+        self.end_batch(Some(statement)).await?;
         self.resolve_temporary_names(statement).await?;
         if let Some(query) =
             statement.get_query().filter(|_| !matches!(statement, Statement::CopyFrom { .. }))
@@ -86,6 +87,7 @@ impl Connection {
         }
         self.users.apply_changes(&mut self.transaction);
         self.transaction.check_statement(Some(&statement))?;
+        self.end_batch(Some(&statement)).await?;
         self.transaction.start_statement(statement.get_query().is_some());
         self.result_query_id = None;
         self.resolve_temporary_names(&statement).await?;

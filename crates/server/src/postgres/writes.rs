@@ -23,7 +23,7 @@ impl Connection {
         Ok(Outcome::Complete(write.format_tag(row_count as i64)))
     }
 
-    /// In a transaction block, it defers a write to a catalog until `COMMIT`. Returns whether
+    /// In a transaction block or a batch, it defers a write to a catalog until their end. Returns whether
     /// [`Self::execute_write`] must follow.
     pub(super) async fn stage_write(
         &mut self,
@@ -31,7 +31,7 @@ impl Connection {
         parameters: &[ScalarValue],
     ) -> Result<bool, Failure> {
         let write = query.get_write().expect("the caller has a write");
-        if self.transaction.status == TransactionStatus::Idle
+        if self.transaction.status == TransactionStatus::Idle && !self.is_batched
             || self.transaction.get_session().find_temporary_target(write).is_some()
         {
             return Ok(true);
@@ -54,6 +54,7 @@ impl Connection {
                 self.result_query_id = None;
                 if effect.is_none() {
                     self.transaction.release_snapshots();
+                    self.committed_write_count += 1;
                     return Ok(result.read_written_count().await? as u64);
                 }
                 Some(query_id)
@@ -92,7 +93,7 @@ impl Connection {
         self.set_temporary_objects(objects)
     }
 
-    fn set_temporary_objects(&mut self, objects: TemporaryObjects) -> Result<()> {
+    pub(super) fn set_temporary_objects(&mut self, objects: TemporaryObjects) -> Result<()> {
         self.transaction.charge_temporary_objects(&objects)?;
         self.transaction.change_settings(false, |session| {
             session.set_temporary_objects(objects.clone());

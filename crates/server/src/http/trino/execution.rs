@@ -77,7 +77,13 @@ impl<'a> Execution<'a> {
                         let report = self.service.get_report(user, id).await?;
                         (create_plan_rows(report.to_string()).into(), None)
                     }
-                    PageOutcome::Rows { rows, next_part_index } => (rows, next_part_index),
+                    PageOutcome::Rows { rows, next_part_index, result_digest } => {
+                        if *token.result_digest.get_or_insert(result_digest) != result_digest {
+                            let message = "the earlier pages are of a result that the ledger has lost, as in a restore: submit the query again";
+                            return Err(Error::new(ErrorKind::UnknownQuery, message));
+                        }
+                        (rows, next_part_index)
+                    }
                 }
             }
         };

@@ -40,6 +40,9 @@ pub(super) struct Token {
     /// Only the recovery token has it.
     #[serde(skip)]
     pub(super) is_write: bool,
+    /// Identifies the result from which the client has pages. Only the recovery token has it.
+    #[serde(skip)]
+    pub(super) result_digest: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,6 +67,7 @@ impl Token {
             failed_poll_count: 0,
             position,
             is_write: false,
+            result_digest: None,
         }
     }
 }
@@ -87,27 +91,30 @@ impl TokenCipher {
         let expiry_seconds =
             (now.as_secs() + MIN_LIFETIME_SECONDS).next_multiple_of(EXPIRY_STEP_SECONDS);
         let sealed = seal_value(&self.statement_key, FORMAT_LABEL, &(expiry_seconds, token));
-        let recovery = (expiry_seconds, remove_statement(token.clone()), token.is_write);
+        let recovery =
+            (expiry_seconds, remove_statement(token.clone()), token.is_write, token.result_digest);
         let recovery = seal_value(&self.recovery_key, &create_recovery_label(&sealed), &recovery);
         [format!("{}{RECOVERY_SEPARATOR}{recovery}", token.query_id), sealed]
     }
 
     pub(super) fn open_token(&self, [id, sealed]: &[String; 2], now: Duration) -> Result<Token> {
         let recovery = id.split_once(RECOVERY_SEPARATOR).and_then(|(_, text)| {
-            open_value::<(u64, Token, bool)>(
+            open_value::<(u64, Token, bool, Option<u64>)>(
                 &self.recovery_key,
                 &create_recovery_label(sealed),
                 text,
             )
         });
-        let is_write = recovery.as_ref().is_some_and(|it| it.2);
+        let (is_write, result_digest) =
+            recovery.as_ref().map(|it| (it.2, it.3)).unwrap_or_default();
         let opened = open_value::<(u64, Token)>(&self.statement_key, FORMAT_LABEL, sealed)
             .or(recovery
-                .map(|(expiry_seconds, token, _)| (expiry_seconds, remove_statement(token))));
+                .map(|(expiry_seconds, token, ..)| (expiry_seconds, remove_statement(token))));
         let Some((expiry_seconds, mut token)) = opened else {
             let message = "this nextUri was not issued by this cluster";
             return Err(Error::new(ErrorKind::UnknownQuery, message));
         };
+        token.result_digest = result_digest;
         token.is_write =
             is_write || matches!(token.position, Position::Start { is_write: true, .. });
         let error = Error::new(ErrorKind::UnknownQuery, "this nextUri has expired");
@@ -177,8 +184,11 @@ mod tests {
         let (cipher, inline_statement) = (create_cipher(1, 2), Some(vec![1]));
         let position = Position::Start { inline_statement, deadline_seconds: 9, is_write: true };
         let token = Token { position, ..Token::new("admin".to_owned(), QueryId(7), true) };
-        let forged =
-            seal_value(&cipher.recovery_key, &create_recovery_label("x"), &(9_u64, token, true));
+        let forged = seal_value(
+            &cipher.recovery_key,
+            &create_recovery_label("x"),
+            &(9_u64, token, true, None::<u64>),
+        );
         let opened = cipher.open_token(&[format!("7.{forged}"), "x".to_owned()], Duration::ZERO);
         assert_eq!(opened.unwrap().position, Position::UnreadableStart);
     }
