@@ -2,7 +2,7 @@
 
 import os
 import signal
-import time
+import threading
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -38,9 +38,12 @@ def list_rows(nodes, column):
 
 @pytest.mark.parametrize(("sql", "sqlstate"), [("SELECT 1", "53000"), ("SELEC 1", "42601")])
 def test_error_waits_for_a_slow_write_of_its_row(binary_directory, start_stand_in, sql, sqlstate):
+    has_crashed = threading.Event()
+
     def delay_spool(request, body):
-        if request.command == "PUT" and "_pending" in request.path:
-            time.sleep(0.4)
+        # A write that the crash interrupts is lost.
+        if request.command == "PUT" and "_pending" in request.path and has_crashed.wait(0.3):
+            return 503, {}, b""
         return forward_request(store, request, body)
 
     def is_answered_before_timeout():
@@ -54,6 +57,7 @@ def test_error_waits_for_a_slow_write_of_its_row(binary_directory, start_stand_i
         node, statements = start_proxied_node(nodes, store, delay_spool), []
         submit_query(node, ENDLESS_SQL)
         wait_until(is_answered_before_timeout)
+        has_crashed.set()
         crash_nodes(nodes)
 
         nodes.start_node(environment=store.get_environment())
