@@ -30,7 +30,7 @@ use crate::{
 const MIN_SCANNED_ROW_COUNT: u64 = 64 << 10;
 
 /// What the refreshes of a query have in common. It decides only where they run.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Recurrence {
     /// It does not depend on the snapshots or on the bounds of time ranges.
     pub key: u128,

@@ -26,12 +26,21 @@ pub(crate) fn record_task_cpu_time<F: Future>(
 /// Returns the output of `future` and the CPU time of its polls, which leaves out any time in which
 /// the kernel ran another thread.
 pub(crate) async fn measure_cpu_time<F: Future>(future: F) -> (F::Output, Duration) {
-    let (mut future, mut total) = (pin!(future), Duration::ZERO);
+    let mut total = Duration::ZERO;
+    (observe_cpu_time(future, |cpu_time| total += cpu_time).await, total)
+}
+
+/// Returns the output of `future`, and passes the CPU time of each poll to `record_time`.
+pub(crate) async fn observe_cpu_time<F: Future>(
+    future: F,
+    mut record_time: impl FnMut(Duration),
+) -> F::Output {
+    let mut future = pin!(future);
     poll_fn(|context| {
         let start = read_thread_cpu_time();
         let poll = future.as_mut().poll(context);
-        total += read_thread_cpu_time() - start;
-        poll.map(|output| (output, total))
+        record_time(read_thread_cpu_time() - start);
+        poll
     })
     .await
 }

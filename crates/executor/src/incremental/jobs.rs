@@ -32,8 +32,8 @@ const NEW_ROW_WEIGHT: u64 = 4;
 /// A run in the foreground precedes the queries of this period. If it waited for their backlog, its
 /// driver would time out, and add the query's tasks to that backlog.
 const FOREGROUND_LEAD: Duration = Duration::from_secs(3);
-/// One in the background ranks as a query that arrives this much later. So it ends under overload too,
-/// which it relieves.
+/// One in the background begins like a query that arrives this much later. It then keeps a share of
+/// its thread, so that it ends under overload too, which it relieves.
 const BACKGROUND_DELAY: Duration = Duration::from_secs(1);
 /// It bounds each of the two. A first run may read all its files from the store.
 const RUN_TIMEOUT: Duration = Duration::from_secs(60);
@@ -93,6 +93,7 @@ impl JobRunner {
             run.enter_background().await;
         }
         let share = self.create_share(get_time() + BACKGROUND_DELAY);
+        share.reserve_half_thread();
         _ = self.background_share.set(Arc::clone(&share));
         timeout(RUN_TIMEOUT, self.run_job(share, evaluation)).await.map_err(wrap_error)
     }

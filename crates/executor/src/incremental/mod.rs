@@ -39,7 +39,7 @@ pub(crate) use self::recurrence::{GraphForm, RecurrenceTable, RecurringQuery};
 use self::row_sets::ScanTooLarge;
 pub(crate) use self::states::{StateReplica, StateStore, StateTransfer};
 use crate::attempt::resources::AttemptResources;
-use crate::attempt::task_time::measure_cpu_time;
+use crate::attempt::task_time::observe_cpu_time;
 use crate::attempt::wait_for_stop;
 use crate::{Executor, find_cause, wrap_error};
 
@@ -68,12 +68,13 @@ pub(crate) async fn evaluate_graph(
     let earlier = states.take_state(query.state_key).unwrap_or_default();
     let jobs = Arc::new(JobRunner::new(Arc::clone(executor), Arc::clone(&account), user));
     let evaluation = GraphRun::new(Arc::clone(&jobs), context, earlier).run_graph(graph);
-    let (outcome, cpu_time) = tokio::select! {
-        outcome = jobs.run_evaluation(&mut run, measure_cpu_time(evaluation)) => {
-            outcome.unwrap_or_else(|cause| (Err(cause), Duration::ZERO))
-        }
-        cause = wait_for_stop(&account) => (Err(wrap_error(cause)), Duration::ZERO),
+    let total_time = Arc::clone(&run.cpu_time);
+    let evaluation = observe_cpu_time(evaluation, move |time| *total_time.lock() += time);
+    let outcome = tokio::select! {
+        outcome = jobs.run_evaluation(&mut run, evaluation) => outcome.flatten(),
+        cause = wait_for_stop(&account) => Err(wrap_error(cause)),
     };
+    let cpu_time = *run.cpu_time.lock();
     let mode = if run.is_in_background() { "background" } else { "foreground" };
     counter!("shoal_incremental_runs_total", "mode" => mode).increment(1);
     counter!("shoal_incremental_cpu_microseconds_total", "mode" => mode)

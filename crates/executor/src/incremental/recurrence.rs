@@ -39,7 +39,7 @@ const MAX_EXCESS_TIME: Duration = Duration::from_secs(3);
 const MAX_BLOCKING_TIME: Duration = Duration::from_millis(400);
 /// How long a query is left to the cluster after its first failure. It doubles with each further one.
 const MIN_EXCLUSION_TIME: Duration = Duration::from_secs(15);
-/// The same as a multiple of the time that the failure has wasted, if that is longer.
+/// The same as a multiple of the CPU time that the failure has wasted, if that is longer.
 const EXCLUSION_TIME_PER_WASTED_TIME: u32 = 50;
 const MAX_EXCLUSION_TIME: Duration = Duration::from_secs(3600);
 const MAX_EXCLUSION_DOUBLINGS: u32 = 7;
@@ -98,6 +98,8 @@ struct QueryHistory {
 /// [`Self::record_success`] was called.
 pub(super) struct RunGuard<'a> {
     query: &'a RecurringQuery,
+    /// What the run has used so far. A failure is not charged for its waits, which an overload causes.
+    pub(super) cpu_time: Arc<Mutex<Duration>>,
     is_successful: bool,
     background_permit: Option<SemaphorePermit<'a>>,
     first_run_permit: Option<SemaphorePermit<'a>>,
@@ -195,10 +197,9 @@ impl RecurringQuery {
     }
 
     /// Leaves the query to the cluster for some time.
-    pub(crate) fn record_failure(&self) {
+    pub(crate) fn record_failure(&self, wasted_time: Duration) {
         let mut history = self.history.lock();
         let factor = 1 << history.failure_count.min(MAX_EXCLUSION_DOUBLINGS);
-        let wasted_time = history.running_since.map_or(Duration::ZERO, |start| start.elapsed());
         let exclusion_time = MIN_EXCLUSION_TIME.max(wasted_time * EXCLUSION_TIME_PER_WASTED_TIME);
         history.excluded_until = Instant::now() + (exclusion_time * factor).min(MAX_EXCLUSION_TIME);
         history.failure_count = history.failure_count.saturating_add(1);
@@ -229,6 +230,7 @@ impl RecurringQuery {
         self.history.lock().running_since = Some(Instant::now());
         let mut run = RunGuard {
             query: self,
+            cpu_time: Arc::default(),
             is_successful: false,
             background_permit: None,
             first_run_permit,
@@ -250,15 +252,10 @@ impl RunGuard<'_> {
     pub(super) async fn enter_background(&mut self) {
         self.query.is_in_background.send_replace(true);
         self.background_permit = self.query.permits.background_runs.acquire().await.ok();
-        self.query.history.lock().running_since = Some(Instant::now());
     }
 
     pub(super) fn request_indexed_graph(&self) {
-        let mut history = self.query.history.lock();
-        // The first such failure has only read footers.
-        if std::mem::replace(&mut history.form, GraphForm::Indexed) == GraphForm::Incremental {
-            history.running_since = None;
-        }
+        self.query.history.lock().form = GraphForm::Indexed;
     }
 
     /// Returns whether the state is worth keeping.
@@ -287,8 +284,28 @@ impl Drop for RunGuard<'_> {
     fn drop(&mut self) {
         match self.is_successful {
             true => self.query.history.lock().running_since = None,
-            false => self.query.record_failure(),
+            false => self.query.record_failure(*self.cpu_time.lock()),
         }
         self.query.is_in_background.send_replace(false);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn failed_run_is_excluded_for_its_cpu_time_and_not_for_its_waits() {
+        for (cpu_seconds, expected_seconds) in [(0, 15), (4, 200)] {
+            let query = RecurrenceTable::new(1).find_query(&Recurrence::default());
+            let run = query.start_run().await.unwrap();
+            *run.cpu_time.lock() = Duration::from_secs(cpu_seconds);
+            let before = Instant::now();
+            query.history.lock().running_since = before.checked_sub(Duration::from_secs(60));
+            drop(run);
+            let excluded_at =
+                query.history.lock().excluded_until - Duration::from_secs(expected_seconds);
+            assert!((before..=Instant::now()).contains(&excluded_at));
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rustc_hash::FxHashMap;
 use shoal_core::{Priority, QueryAccount, Resource, ShareKey, UserKey, WorkloadClass};
@@ -26,6 +26,8 @@ pub(crate) const NEW_QUERY_TIME: Duration = Duration::from_millis(20);
 /// A new query is ranked as if its user had had this much less time, so that it does not wait for
 /// the others to catch up with a slice of that user that overran.
 const NEW_QUERY_CREDIT_NANOS: i64 = 2_000_000_000;
+/// A reservation that has waited for its input precedes the dashboard queries of this period at most.
+const MAX_RESERVATION_LEAD: Duration = Duration::from_millis(1500);
 
 /// The standing of one query on a node's compute threads.
 pub(crate) struct QueryShare {
@@ -39,6 +41,8 @@ pub(crate) struct QueryShare {
     user: Arc<Share>,
     /// Its compute time, counted from a head start before the query that its user ran last.
     virtual_nanos: AtomicI64,
+    /// Its rank after [`Self::reserve_half_thread`], and zero before.
+    reserved_rank: AtomicU64,
 }
 
 /// The standing of a [`ShareKey`] in its class, or of a user in that share.
@@ -51,6 +55,12 @@ struct Share {
 impl QueryShare {
     pub(crate) fn get_compute_time(&self) -> Duration {
         Duration::from_nanos(self.account.get_used(Resource::ComputeNanos))
+    }
+
+    /// Replaces the penalty for a dashboard's service, which leaves a heavy query almost nothing on a
+    /// saturated node. Its rank advances by twice its compute time instead.
+    pub(crate) fn reserve_half_thread(&self) {
+        self.reserved_rank.store(self.priority.accepted_at_micros, Relaxed);
     }
 
     /// Returns the virtual times of its team and of its user. Those of a dashboard's user do not count.
@@ -130,6 +140,7 @@ impl<T> RunQueue<T> {
             has_team,
             user,
             virtual_nanos,
+            reserved_rank: AtomicU64::default(),
         })
     }
 
@@ -193,6 +204,8 @@ impl<T> RunQueue<T> {
         let is_analyst = query.priority.class == WorkloadClass::Analyst;
         let service = if is_analyst {
             query.virtual_nanos.load(Relaxed)
+        } else if let rank @ 1.. = query.reserved_rank.load(Relaxed) {
+            rank as i64
         } else {
             query.priority.compute_rank(query.get_compute_time() / self.thread_count) as i64
         };
@@ -211,6 +224,12 @@ impl<T> RunQueue<T> {
         let (query, nanos) = (&job.query, elapsed.as_nanos() as i64);
         job.compute_nanos.fetch_add(nanos as u64, Relaxed);
         query.account.charge(Resource::ComputeNanos, nanos as u64);
+        if query.reserved_rank.load(Relaxed) > 0 {
+            let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            let min_rank = unix_time.saturating_sub(MAX_RESERVATION_LEAD).as_micros() as u64;
+            query.reserved_rank.fetch_add(2 * elapsed.as_micros() as u64, Relaxed);
+            query.reserved_rank.fetch_max(min_rank, Relaxed);
+        }
         let class = query.priority.class;
         query.team.virtual_nanos.fetch_add(nanos / query.weight, Relaxed);
         if class == WorkloadClass::Analyst {
@@ -266,6 +285,30 @@ mod tests {
         add_query(&mut queue, "new", Dashboard, 0);
         assert_eq!(run_slices(&mut queue, 10), ["old"; 10]);
         assert!(run_slices(&mut queue, 1000).contains(&"new"));
+    }
+
+    #[test]
+    fn reservation_keeps_half_of_a_thread_among_light_queries() {
+        let mut queue = Queue::new(1);
+        // The positions are in the future, so the wall clock does not affect them.
+        let add_job = |queue: &mut Queue, name, millis: u64| {
+            let accepted_at_micros = (1 << 60) + 1000 * millis;
+            let priority = Priority { class: Dashboard, accepted_at_micros };
+            let share = queue.create_share(Arc::default(), priority, UserKey::default());
+            let job = queue.create_job(Arc::clone(&share));
+            queue.push(job, name);
+            share
+        };
+        let reserved = add_job(&mut queue, "reserved", 0);
+        reserved.reserve_half_thread();
+        for millis in (0..20_000).step_by(100) {
+            add_job(&mut queue, "light", millis);
+            while let (job, "reserved") = queue.pop(|_| true).unwrap() {
+                queue.charge_time(&job, Duration::from_millis(10));
+                queue.push(job, "reserved");
+            }
+        }
+        assert_eq!(reserved.get_compute_time().as_secs_f64().round(), 10.0);
     }
 
     #[test]

@@ -146,7 +146,7 @@ impl ResultIndex {
                 outcome.inspect_err(|cause| tracing::debug!(%cause, "a query is not incremental"));
             let (rows, compute_time) = rows.ok()?;
             if measure_batch(&rows) > MAX_EMBEDDED_BYTES {
-                query.record_failure();
+                query.record_failure(compute_time);
                 return None;
             }
             Some((rows, compute_time))
