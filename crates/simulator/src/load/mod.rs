@@ -101,6 +101,9 @@ pub struct LoadOptions {
     /// The share of attempts that take ten times as long
     #[arg(long, default_value_t = 0.0)]
     pub stragglers: f64,
+    /// Gives each query an idempotency key, so that it is accepted before it starts
+    #[arg(long)]
+    pub keyed: bool,
     /// The scheduler's mechanisms to switch off
     #[arg(long, value_delimiter = ',')]
     pub disable: Vec<Mechanism>,
@@ -120,6 +123,9 @@ pub enum WorkloadKind {
     /// Pages of cheap panels whose cost depends on a Zipf-distributed tenant, which no estimate sees;
     /// wallboards, half of them on one tick; drilldowns; and analysts
     Target,
+    /// Lookups, light panels, and a panel with one shape and one scan, whose cost differs thirtyfold by
+    /// shipper. The large shipper's runs are a tenth of that panel's, and count as the heavy panel
+    Shippers,
 }
 
 /// The resource of a node that is slow.

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+use super::workload::LOOKUP_TEMPLATE;
+
 /// The figures of the queries that arrived after the warm-up.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct LoadReport {
@@ -63,6 +65,11 @@ impl LoadReport {
         shares.fold(0.0, f64::max)
     }
 
+    pub(super) fn compute_refused_share(&self, template: u64) -> f64 {
+        let (refused, offered) = self.template_counts.get(&template).copied().unwrap_or_default();
+        f64::from(refused) / f64::from(offered.max(1))
+    }
+
     pub(super) fn compute_goodput(&self) -> f64 {
         self.useful_time.div_duration_f64(self.provisioned_time)
     }
@@ -78,7 +85,7 @@ impl fmt::Display for LoadReport {
              goodput_percent={:.0} cpu_percent={:.1} missed_gigabytes={:.1} messages_per_query={} \
              slow_verdicts={} false_verdicts={} ordinary_p99_ms={} ordinary_refused={} heavy_refused={} \
              last_refusal_ms={} worst_template_refused_percent={:.0} cross_zone_percent={:.1} last_withdrawal_ms={} \
-             demand_percent={:.0}",
+             demand_percent={:.0} lookup_refused_percent={:.1}",
             find_percentile(&self.dashboard_latencies, 50).as_millis(),
             self.compute_dashboard_p99().as_millis(),
             find_percentile(&self.light_latencies, 99).as_millis(),
@@ -99,6 +106,7 @@ impl fmt::Display for LoadReport {
             100.0 * self.compute_cross_zone_share(),
             self.last_withdrawal_after.as_millis(),
             100.0 * self.demand,
+            100.0 * self.compute_refused_share(LOOKUP_TEMPLATE),
         )
     }
 }

@@ -12,6 +12,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{LoadOptions, WorkloadKind};
 use crate::timeline::Time;
 
+/// Of [`WorkloadKind::Shippers`].
+pub(super) const LOOKUP_TEMPLATE: u64 = 0;
 const PANEL_COUNT: u64 = 8;
 const MIXED_TEMPLATE_COUNT: u64 = 24;
 const COMMIT_INTERVAL: Duration = Duration::from_secs(5);
@@ -122,6 +124,9 @@ impl Workload {
         if self.kind == WorkloadKind::HotFiles {
             return vec![self.draw_hot_file_query(cost_factor)];
         }
+        if self.kind == WorkloadKind::Shippers {
+            return vec![self.draw_shipper_query(cost_factor)];
+        }
         if self.kind == WorkloadKind::LargeFiles {
             let query = self.draw_large_file_query(cost_factor);
             let heavy_seconds =
@@ -229,6 +234,46 @@ impl Workload {
         builder.add_scan(model, [file].into_iter());
         builder.add_consumer(model);
         builder.finish_query(WorkloadClass::Dashboard, "dashboard".to_owned(), false)
+    }
+
+    /// The costs follow those of the mixed lake on three nodes of two threads, and grow with the cluster.
+    fn draw_shipper_query(&mut self, cost_factor: f64) -> PlannedQuery {
+        const TASK_BYTES: u64 = 20_000_000;
+        let scale = self.thread_count.min(MAX_SCALED_THREAD_COUNT).div_ceil(6);
+        let kind = self.random.random_range(0..30);
+        let (template, task_count, scan_seconds, bucket_seconds) = match kind {
+            0..10 => (LOOKUP_TEMPLATE, 1, 0.003 / scale as f64, 0.0),
+            10..20 => (1, 14 * scale, 0.02, 0.0),
+            20..29 => (3, 56 * scale, 0.13, 0.05),
+            _ => (3, 56 * scale, 1.5, 4.5),
+        };
+        let first_task = if task_count == 1 { self.random.random_range(0..14 * scale) } else { 0 };
+        let files = (first_task..first_task + task_count).map(|index| FileRange {
+            key: xxh3_64_with_seed(&index.to_le_bytes(), template / 2),
+            size_bytes: TASK_BYTES,
+        });
+        let convert_seconds =
+            |seconds: f64| 1e9 * seconds * scale as f64 / (task_count * TASK_BYTES) as f64;
+        let create_model = |nanos_per_byte, selectivity, bucket_count| StageModel {
+            nanos_per_byte,
+            selectivity,
+            fixed_output_bytes: 4000,
+            bucket_count,
+        };
+        let mut builder = GraphBuilder { template, cost_factor, ..GraphBuilder::default() };
+        if bucket_seconds > 0.0 {
+            let (selectivity, bucket_count) = (convert_seconds(bucket_seconds) / 40.0, 24 * scale);
+            let scan =
+                create_model(convert_seconds(scan_seconds), selectivity, bucket_count as u32);
+            builder.add_scan(scan, files);
+            builder.add_consumer(create_model(40.0, 0.0, 1));
+        } else {
+            builder.add_scan(create_model(convert_seconds(scan_seconds), 0.0, 1), files);
+        }
+        builder.add_consumer(create_model(4.0, 0.0, 1));
+        let user = "dashboard".to_owned();
+        let query = builder.finish_query(WorkloadClass::Dashboard, user, bucket_seconds > 0.0);
+        PlannedQuery { is_heavy_panel: kind == 29, ..query }
     }
 
     fn draw_query(

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use shoal_core::{Membership, NodeId, Priority, QueryId, WorkloadClass};
+use shoal_core::{ErrorKind, Membership, NodeId, Priority, QueryId, WorkloadClass};
 use shoal_ledger::{Manifest, Outcome, QueryHeader, SavedResult, create_query_id};
 use shoal_scheduler::{
     AcceptRule, Action, AdmissionRequest, Event, Message, Peer, Progress, SchedulerOptions,
@@ -323,8 +323,8 @@ impl LoadWorld {
         let submission = Submission {
             header: Arc::new(header),
             graph: Arc::new(graph.clone()),
-            accept_rule: AcceptRule::IfSlow,
-            planning_time: Duration::ZERO,
+            accept_rule: if self.options.keyed { AcceptRule::Keyed } else { AcceptRule::IfSlow },
+            planning_time: now - client.arrived_at,
         };
         let admission = node.scheduler.check_planned_query(node.read_clock(now), &submission);
         client.submission = Some(submission);
@@ -495,6 +495,11 @@ impl LoadWorld {
                 if let Some(client) = self.clients.remove(&from) {
                     self.clients.insert(to, client);
                 }
+            }
+            Action::Notify(query_id, Err(error)) if error.kind == ErrorKind::Busy => {
+                let client = self.clients.remove(&query_id).expect("the client waits");
+                assert!(!client.is_accepted, "query {query_id} was refused after its accept");
+                self.record_refusal(&client);
             }
             Action::Notify(_, Err(_))
             | Action::NotifyUnconfirmed(..)
