@@ -18,13 +18,13 @@ const LOGARITHMIC_PENALTY_SECONDS: f64 = 0.4;
 const LIGHT_SERVICE_SECONDS: f64 = 0.125;
 /// Less than this of each thread is no evidence of a heavy query. One cold read needs as much, and
 /// a linear penalty would then delay the query on the very node that it waits for.
-const UNPENALIZED_SERVICE: Duration = Duration::from_millis(500);
-/// A heavy query gets one part in this many of a node's time while lighter ones wait.
-const SERVICE_PENALTY_FACTOR: u32 = 4;
-/// Beyond this service a dashboard query has the next factor. Four very heavy ones would otherwise
-/// take all of a node's time from the queries that can still be in time.
-const VERY_HEAVY_SERVICE: Duration = Duration::from_millis(1000);
-const VERY_HEAVY_PENALTY_FACTOR: u32 = 16;
+const UNPENALIZED_ANALYST_SERVICE: Duration = Duration::from_millis(500);
+/// A heavier one gets one part in this many of a node's time while lighter ones wait.
+const ANALYST_PENALTY_FACTOR: u32 = 4;
+/// A dashboard query of this service can still end in time, and admission limits how many there are.
+const UNPENALIZED_DASHBOARD_SERVICE: Duration = Duration::from_millis(1250);
+/// A few heavier ones must not take a node's time from the queries that can still be in time.
+const DASHBOARD_PENALTY_FACTOR: u32 = 16;
 
 impl Priority {
     /// Returns the query's position within its class: the least runs first. `service` is the compute
@@ -32,24 +32,24 @@ impl Priority {
     ///
     /// A short query thus overtakes a heavy one, but not for ever.
     pub fn compute_rank(self, service: Duration) -> u64 {
-        let mut penalty = SERVICE_PENALTY_FACTOR * service.saturating_sub(UNPENALIZED_SERVICE);
-        if self.class == WorkloadClass::Dashboard {
-            let logarithm = (service.as_secs_f64() / LIGHT_SERVICE_SECONDS).max(1.0).ln();
-            penalty += Duration::from_secs_f64(LOGARITHMIC_PENALTY_SECONDS * logarithm);
-            penalty += (VERY_HEAVY_PENALTY_FACTOR - SERVICE_PENALTY_FACTOR)
-                * service.saturating_sub(VERY_HEAVY_SERVICE);
-        }
+        let penalty = match self.class {
+            WorkloadClass::Analyst => {
+                ANALYST_PENALTY_FACTOR * service.saturating_sub(UNPENALIZED_ANALYST_SERVICE)
+            }
+            WorkloadClass::Dashboard => {
+                let logarithm = (service.as_secs_f64() / LIGHT_SERVICE_SECONDS).max(1.0).ln();
+                Duration::from_secs_f64(LOGARITHMIC_PENALTY_SECONDS * logarithm)
+                    + DASHBOARD_PENALTY_FACTOR
+                        * service.saturating_sub(UNPENALIZED_DASHBOARD_SERVICE)
+            }
+        };
         self.accepted_at_micros.saturating_add(penalty.as_micros() as u64)
     }
 
     /// Returns the most service that a dashboard query receives before one that arrived `lead` later
     /// overtakes it.
     pub fn compute_service_limit(lead: Duration) -> Duration {
-        let initial_lead =
-            lead.min(SERVICE_PENALTY_FACTOR * (VERY_HEAVY_SERVICE - UNPENALIZED_SERVICE));
-        let linear_limit = UNPENALIZED_SERVICE
-            + initial_lead / SERVICE_PENALTY_FACTOR
-            + (lead - initial_lead) / VERY_HEAVY_PENALTY_FACTOR;
+        let linear_limit = UNPENALIZED_DASHBOARD_SERVICE + lead / DASHBOARD_PENALTY_FACTOR;
         let factor = (lead.as_secs_f64() / LOGARITHMIC_PENALTY_SECONDS).exp();
         Duration::from_secs_f64(linear_limit.as_secs_f64().min(LIGHT_SERVICE_SECONDS * factor))
     }

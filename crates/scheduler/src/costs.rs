@@ -7,7 +7,7 @@
 //! so its time is mostly fixed costs, and its rate would overstate a query that reads all files.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use shoal_core::{QueryGraph, ScanTask, Tasks};
@@ -30,6 +30,7 @@ const SHAPE_DECAY: f64 = 0.75;
 const MEAN_DECAY: f64 = 0.98;
 /// A rate is forgotten after between this many others and twice as many.
 const GENERATION_LENGTH: usize = 8192;
+const HEAVY_SHAPE_LIFETIME: Duration = Duration::from_secs(60);
 
 const YIELD_FACTOR: f64 = 2.5;
 const LOGARITHMIC_YIELD_SECONDS: f64 = 0.15;
@@ -88,13 +89,18 @@ pub(crate) struct CostReport {
 struct Rate {
     nanos: f64,
     bytes: f64,
+    /// The least of the recent samples' rates. It doubles at most with each sample.
+    min_nanos_per_byte: f64,
     /// Whether the query of any sample had.
     has_result_files: bool,
 }
 
 impl Rate {
     fn add_sample(self, decay: f64, (work, time): (Work, Duration)) -> Self {
+        let sample = time.as_nanos().max(1) as f64 / work.input_bytes.max(1) as f64;
+        let limit = if self.bytes > 0.0 { 2.0 * self.min_nanos_per_byte } else { sample };
         Self {
+            min_nanos_per_byte: sample.min(limit),
             nanos: decay * self.nanos + time.as_nanos().max(1) as f64,
             bytes: decay * self.bytes + work.input_bytes.max(1) as f64,
             ..self
@@ -111,6 +117,8 @@ pub(crate) struct CostModel {
     rates: [BTreeMap<RateKey, Rate>; 2],
     /// Indexed by [`Work::has_row_shuffle`].
     mean_query_rates: [Rate; 2],
+    /// When a query of each shape was last refused for its measured cost.
+    heavy_shapes: BTreeMap<u64, Instant>,
 }
 
 impl CostModel {
@@ -122,7 +130,17 @@ impl CostModel {
             bytes,
             ..Rate::default()
         });
-        Self { rates: Default::default(), mean_query_rates }
+        Self { rates: Default::default(), mean_query_rates, heavy_shapes: BTreeMap::new() }
+    }
+
+    pub(crate) fn record_heavy_query(&mut self, now: Instant, work: Work) {
+        self.heavy_shapes.retain(|_, time| now < *time + HEAVY_SHAPE_LIFETIME);
+        self.heavy_shapes.insert(work.shape, now);
+    }
+
+    /// Returns whether a query may cost far more than its estimate, which only successful ones form.
+    pub(crate) fn may_be_heavy(&self, now: Instant, work: Work) -> bool {
+        self.heavy_shapes.get(&work.shape).is_some_and(|&time| now < time + HEAVY_SHAPE_LIFETIME)
     }
 
     pub(crate) fn record_report(&mut self, report: &CostReport) {
@@ -175,6 +193,13 @@ impl CostModel {
             .find_query_rate(work)
             .unwrap_or(self.mean_query_rates[usize::from(work.has_row_shuffle)]);
         rate.get_nanos_per_byte() * work.input_bytes as f64 / 1e9
+    }
+
+    /// Returns the CPU seconds of a query that is as cheap as the cheapest recent one of its shape. Unlike
+    /// the mean, that is not raised by a few queries whose literals select many rows.
+    pub(crate) fn estimate_min_seconds(&self, work: Work) -> f64 {
+        let rate = self.find_query_rate(work).map_or(0.0, |it| it.min_nanos_per_byte);
+        rate * work.input_bytes as f64 / 1e9
     }
 
     fn find_rate(&self, key: RateKey) -> Option<Rate> {

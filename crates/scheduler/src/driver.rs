@@ -4,18 +4,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shoal_core::{AttemptError, Error, NodeId, QueryId, QueryProfile};
+use shoal_core::{AttemptError, Error, NodeId, QueryId, QueryProfile, WorkloadClass};
 use shoal_ledger::{
     Epoch, Manifest, Outcome, QueryHeader, RELEASE_PERIOD, RunningQuery, SavedResult,
 };
 
+use crate::admission::Usage;
 use crate::context::Context;
 use crate::costs::CostReport;
 use crate::deadline::{check_takeover_deadline, report_statement_timeout};
 use crate::dispatcher::{Dispatcher, QUARANTINE_CRASH_COUNT, check_attributed_crashes};
 use crate::durable::{Inheritance, Request};
 use crate::message::{QueryLabel, ToDriver, ToWatcher, ToWorker};
-use crate::{AcceptRule, Action, Submission};
+use crate::{Action, Submission};
 
 /// Most dashboard queries end before their first checkpoint.
 const FIRST_CHECKPOINT_DELAY: Duration = Duration::from_secs(1);
@@ -73,14 +74,18 @@ enum Phase {
 
 impl Driver {
     /// Starts a query that this node accepted.
-    pub(crate) fn start(context: &mut Context, submission: Submission) -> Self {
-        let Submission { header, graph, planning_time, accept_rule } = submission;
+    pub(crate) fn start(
+        context: &mut Context,
+        submission: Submission,
+        is_provisional: bool,
+    ) -> Self {
+        let Submission { header, graph, planning_time, .. } = submission;
         let class = header.priority.class.get_name();
         metrics::counter!("shoal_queries_driven_total", "class" => class).increment(1);
         let dispatcher = Dispatcher::new(context, &header, graph);
         let mut driver =
             Self::new(context, header, Epoch::create_first(context.node_id), dispatcher);
-        driver.is_provisional = matches!(accept_rule, AcceptRule::IfSlow | AcceptRule::Unchecked);
+        driver.is_provisional = is_provisional;
         driver.set_statement_deadline(context, planning_time);
         driver.begin_driving(context);
         driver
@@ -218,6 +223,18 @@ impl Driver {
 
     pub(crate) fn is_provisional(&self) -> bool {
         self.is_provisional
+    }
+
+    /// Returns whether a provisional query has written nothing, and needs no standby yet.
+    pub(crate) fn is_refusable(&self) -> bool {
+        self.phase == Phase::Running
+            && !self.has_handed_off
+            && !self.dispatcher.has_started_result()
+    }
+
+    /// See [`Dispatcher::measure_usage`].
+    pub(crate) fn measure_usage(&mut self, context: &mut Context) -> Usage {
+        self.dispatcher.measure_usage(context)
     }
 
     pub(crate) fn get_held_outcome(&self) -> Option<&Outcome> {
@@ -376,6 +393,12 @@ impl Driver {
         }
         if self.phase != Phase::Following {
             self.dispatcher.handle_timeout(context);
+            // The admission of later queries depends on what an accepted one turns out to cost.
+            if self.durable_since.is_some()
+                && self.header.priority.class == WorkloadClass::Dashboard
+            {
+                self.measure_usage(context);
+            }
         }
         self.advance(context);
     }

@@ -28,6 +28,8 @@ pub enum Event {
         /// If false, the query is discarded, and its client is told nothing.
         are_current: bool,
     },
+    /// The client of a submitted query needs its ID to cancel it, so it may no longer be refused.
+    IdRequested(QueryId),
     /// A client waits for the outcome of a query, which any node may have accepted.
     OutcomeRequested(QueryId),
     /// A client cancelled a query that the ledger shows as running.
@@ -111,7 +113,7 @@ pub struct Submission {
 pub enum AcceptRule {
     /// Before it starts, because other nodes may submit the same ID.
     Keyed,
-    /// As it starts.
+    /// As it starts, or when a dashboard query's probation ends.
     Immediate,
     /// Unless it succeeds quickly. It then gets another ID, by [`Action::RenameQuery`].
     IfSlow,
@@ -189,7 +191,7 @@ pub enum Action {
     /// given them only after a peer has repeated that write, and otherwise get the error.
     NotifyUnconfirmed(Arc<[Arc<Manifest>]>, shoal_core::Error),
     /// Tell the clients that wait for the query on this node. An error ends their wait but is not
-    /// the query's outcome.
+    /// the query's outcome. The busy error ends a query on probation, which has written nothing.
     Notify(QueryId, Result<Progress>),
 }
 

@@ -45,7 +45,7 @@ mod watcher;
 mod window;
 mod worker;
 
-pub use admission::AdmissionRequest;
+pub use admission::{AdmissionRequest, count_refusal};
 pub use durable::{LedgerRequest, LedgerResponse};
 pub use interface::{AcceptRule, Action, Event, FinishedAttempt, Progress, Submission};
 pub use message::Message;

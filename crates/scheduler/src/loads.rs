@@ -22,6 +22,8 @@ const SAMPLE_WEIGHT: f32 = 0.01;
 const SCAN_DECAY: f64 = 0.9995;
 /// A smaller difference from the median node may be noise, and is not worth moving tasks for.
 const MIN_SLOWDOWN: f32 = 1.2;
+/// An earlier report of a wait is ignored. Otherwise refusals would keep it from being replaced.
+const MAX_WAIT_AGE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Load {
@@ -33,6 +35,8 @@ pub(crate) struct Load {
     is_cache_short: bool,
     /// See [`Loads::local_busy_share`].
     busy_share: f32,
+    /// See [`Loads::local_wait_seconds`].
+    wait_seconds: f32,
 }
 
 #[derive(Default)]
@@ -47,6 +51,8 @@ pub(crate) struct Loads {
     read_bytes: f64,
     /// The recent share of the threads, fetches or reads that dashboards have occupied.
     pub(crate) local_busy_share: f32,
+    /// The longest time for which a dashboard's tasks have been due and unclaimed.
+    pub(crate) local_wait_seconds: f32,
     /// A moving average of logarithms.
     local_log_slowdown: f32,
     /// From each node's latest message, with its arrival.
@@ -88,6 +94,7 @@ impl Loads {
             backlogs: self.local_backlogs,
             is_cache_short: self.is_local_cache_short,
             busy_share: self.local_busy_share,
+            wait_seconds: self.local_wait_seconds,
         }
     }
 
@@ -108,12 +115,20 @@ impl Loads {
         (f64::from(load.backlogs[class as usize]) - (now - reported_at).as_secs_f64()).max(0.0)
     }
 
-    /// Returns the mean of [`Self::local_busy_share`]. A node that has sent nothing counts like this one.
-    pub(crate) fn compute_busy_share(&self, group: &[Peer]) -> f64 {
-        let get_share = |peer: &Peer| {
-            self.loads.get(&peer.id).map_or(self.local_busy_share, |it| it.0.busy_share)
+    /// Returns the highest [`Self::local_busy_share`] in `group`.
+    pub(crate) fn find_max_busy_share(&self, group: &[Peer]) -> f64 {
+        let shares = group.iter().filter_map(|peer| Some(self.loads.get(&peer.id)?.0.busy_share));
+        shares.fold(self.local_busy_share, f32::max).into()
+    }
+
+    /// Returns the median of [`Self::local_wait_seconds`], so that a few stuck nodes cause no refusals.
+    pub(crate) fn compute_median_wait(&self, now: Instant, local: NodeId, group: &[Peer]) -> f64 {
+        let get_wait = |peer: &Peer| match self.loads.get(&peer.id) {
+            _ if peer.id == local => Some(self.local_wait_seconds),
+            Some(&(load, time)) if now < time + MAX_WAIT_AGE => Some(load.wait_seconds),
+            _ => None,
         };
-        f64::from(group.iter().map(get_share).sum::<f32>()) / group.len() as f64
+        find_median(group.iter().filter_map(get_wait)).map_or(0.0, f64::from)
     }
 
     pub(crate) fn forget_node(&mut self, node_id: NodeId) {

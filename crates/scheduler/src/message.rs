@@ -73,6 +73,10 @@ pub(crate) struct QueryLabel {
     pub(crate) thread_count: u32,
     /// Whether the worker is outside the query's group, and runs too little of it to count it.
     pub(crate) is_out_of_group: bool,
+    /// What the driver has added to the query's position, so that lighter ones overtake it.
+    pub(crate) yield_seconds: f32,
+    /// The time for which it occupies its group, by its finished batches. Zero until that is notable.
+    pub(crate) measured_seconds: f32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -206,7 +210,15 @@ impl QueryLabel {
         let (earliest, latest) =
             (header.accepted_at - MAX_CLOCK_SKEW, header.accepted_at + MAX_CLOCK_SKEW);
         priority.accepted_at_micros = priority.accepted_at_micros.clamp(earliest.0, latest.0);
-        Self { priority, user, work: graph.into(), thread_count: 0, is_out_of_group: false }
+        Self {
+            priority,
+            user,
+            work: graph.into(),
+            thread_count: 0,
+            is_out_of_group: false,
+            yield_seconds: 0.0,
+            measured_seconds: 0.0,
+        }
     }
 }
 

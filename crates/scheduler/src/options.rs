@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use shoal_core::{Error, ErrorKind};
 
+pub(crate) const DEFAULT_OBJECTIVE: Duration = Duration::from_secs(3);
+
 /// The settings of a [`Scheduler`](crate::Scheduler). All nodes of a cluster should have the same.
 #[derive(Clone, Debug)]
 pub struct SchedulerOptions {
@@ -20,7 +22,7 @@ impl Default for SchedulerOptions {
     fn default() -> Self {
         Self {
             disabled_mechanisms: BTreeSet::new(),
-            dashboard_latency_objective: Duration::from_secs(3),
+            dashboard_latency_objective: DEFAULT_OBJECTIVE,
         }
     }
 }

@@ -14,7 +14,8 @@ use shoal_ledger::{
 };
 
 use crate::admission::{
-    check_follower_count, check_unplanned_query, request_admission, retry_waiting_queries,
+    Probation, check_follower_count, check_unplanned_query, count_refusal, request_admission,
+    retry_waiting_queries,
 };
 use crate::context::Context;
 use crate::deadline::Escalations;
@@ -29,8 +30,8 @@ use crate::warmer::Warmer;
 use crate::watcher::Watcher;
 use crate::worker::Worker;
 use crate::{
-    AcceptRule, Action, AdmissionRequest, Event, Message, Peer, Progress, SchedulerOptions,
-    Submission,
+    AcceptRule, Action, AdmissionRequest, Event, Mechanism, Message, Peer, Progress,
+    SchedulerOptions, Submission,
 };
 
 /// An event that comes this long after a timeout was due shows that the process was stopped.
@@ -141,11 +142,27 @@ impl Scheduler {
         }
         let request =
             AdmissionRequest { class: header.priority.class, user: header.derive_user_key() };
+        let is_refusable = self.needs_probation(submission);
         let (queues, work) = (self.worker.get_queues(), (&**graph).into());
-        let result = request_admission(&self.context, queues, header.query_id, request, work);
+        let result = request_admission(
+            &mut self.context,
+            queues,
+            header.query_id,
+            request,
+            work,
+            is_refusable,
+        );
         self.next_timeout =
             self.next_timeout.into_iter().chain(self.poll_admission_timeout()).min();
         result
+    }
+
+    fn needs_probation(&self, Submission { header, accept_rule, .. }: &Submission) -> bool {
+        header.priority.class == WorkloadClass::Dashboard
+            && *accept_rule != AcceptRule::Keyed
+            && header.followed_key.is_none()
+            && header.write.is_none()
+            && self.context.options.is_enabled(Mechanism::Admission)
     }
 
     fn poll_admission_timeout(&self) -> Option<Instant> {
@@ -355,6 +372,7 @@ impl Scheduler {
                     self.discard_provisional_query(query_id);
                 }
             }
+            Event::IdRequested(query_id) => self.short_path.end_probation(query_id),
             Event::OutcomeRequested(query_id) => self.watch_for_manifest(query_id),
             Event::Cancelled { header, driver } => self.cancel_query(&header, driver),
             Event::ResultDiscarded { header, driver, error } => {
@@ -462,15 +480,22 @@ impl Scheduler {
         if submission.header.followed_key.is_none() {
             queue.demand.record_query(self.context.now, Some(cpu_seconds));
         }
-        match submission.accept_rule {
+        let probation = self.needs_probation(&submission).then(|| {
+            let queue = self.worker.get_queue(WorkloadClass::Dashboard);
+            let query_id = submission.header.query_id;
+            Probation::start(&self.context, queue, query_id, submission.planning_time)
+        });
+        let is_provisional = match submission.accept_rule {
             // Another node's plan may win the ID, so the query runs only after the write.
             AcceptRule::Keyed => return self.write_accept_record(submission),
-            AcceptRule::Immediate => self.write_accept_record(submission.clone()),
-            AcceptRule::IfSlow | AcceptRule::Unchecked => {
-                self.short_path.add_query(self.context.now, submission.clone())
-            }
+            AcceptRule::Immediate => probation.is_some(),
+            AcceptRule::IfSlow | AcceptRule::Unchecked => true,
+        };
+        match is_provisional {
+            true => self.short_path.add_query(self.context.now, submission.clone(), probation),
+            false => self.write_accept_record(submission.clone()),
         }
-        self.start_driver(submission);
+        self.start_driver(submission, is_provisional);
     }
 
     fn write_accept_record(&mut self, submission: Submission) {
@@ -479,8 +504,18 @@ impl Scheduler {
     }
 
     fn advance_short_path(&mut self) {
-        while let Some(choice) = self.short_path.choose_path(self.context.now, &self.drivers) {
+        let class = WorkloadClass::Dashboard;
+        while let queue = &mut self.worker.get_queues()[class as usize]
+            && let Some(choice) =
+                self.short_path.choose_path(&mut self.context, queue, &mut self.drivers)
+        {
             match choice {
+                PathChoice::Refuse(query_id, error) => {
+                    count_refusal(class);
+                    let driver = self.drivers.remove(&query_id);
+                    self.release_participants(query_id, driver.as_ref(), false, []);
+                    self.context.emit(Action::Notify(query_id, Err(error)));
+                }
                 PathChoice::Accept(submission) => {
                     let query_id = submission.header.query_id;
                     self.write_accept_record(submission);
@@ -524,9 +559,9 @@ impl Scheduler {
         }
     }
 
-    fn start_driver(&mut self, submission: Submission) {
+    fn start_driver(&mut self, submission: Submission, is_provisional: bool) {
         self.install_driver(submission.header.query_id, |context| {
-            Driver::start(context, submission)
+            Driver::start(context, submission, is_provisional)
         });
     }
 
@@ -764,7 +799,7 @@ impl Scheduler {
             Ok(None) => {
                 let header = Arc::clone(&submission.header);
                 if is_keyed {
-                    self.start_driver(submission);
+                    self.start_driver(submission, false);
                 }
                 if let Some(driver) = self.drivers.get_mut(&query_id) {
                     driver.record_accept(&mut self.context);

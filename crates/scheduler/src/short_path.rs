@@ -6,14 +6,17 @@
 //! - It gets an accept record under that ID, and continues like any other.
 //! - It gets a new ID, which names a shared manifest. No other node learns that ID before the commit,
 //!   so no other outcome can compete.
+//!
+//! A query on [`Probation`] defers that choice, and may be refused instead.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shoal_core::QueryId;
+use shoal_core::{Error, QueryId};
 use shoal_ledger::{MAX_INLINE_BYTES, MAX_SHARED_MANIFESTS, Manifest, Outcome, create_shared_ids};
 
+use crate::admission::{Probation, QueryQueue, Verdict};
 use crate::context::Context;
 use crate::driver::Driver;
 use crate::durable::Request;
@@ -21,6 +24,8 @@ use crate::{AcceptRule, Action, Submission};
 
 /// A query that runs for longer gets its accept record.
 const ACCEPT_DELAY: Duration = Duration::from_millis(100);
+/// Of a query on probation.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(25);
 /// A manifest waits for others for at most the latency of a write divided by this.
 const COMMIT_DELAY_DIVISOR: u32 = 4;
 /// Bounds that wait while the store is slow.
@@ -28,8 +33,8 @@ const MAX_COMMIT_DELAY: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub(crate) struct ShortPath {
-    /// The queries that have not chosen their path, each with the time of its accept.
-    provisional: BTreeMap<QueryId, (Submission, Instant)>,
+    /// The queries that have not chosen their path.
+    provisional: BTreeMap<QueryId, ProvisionalQuery>,
     /// The manifests of the next write, with their drivers, and when the first was added.
     queued: Vec<(Manifest, Driver)>,
     queued_at: Option<Instant>,
@@ -39,27 +44,52 @@ pub(crate) struct ShortPath {
     write_latency: Option<Duration>,
 }
 
+struct ProvisionalQuery {
+    submission: Submission,
+    /// When it gets its accept record, unless its probation continues.
+    accept_due: Instant,
+    probation: Option<Probation>,
+    /// Whether it had [`AcceptRule::Immediate`], and so needs its record before any result file.
+    needs_record: bool,
+}
+
 /// The path that a provisional query takes.
 pub(crate) enum PathChoice {
     Accept(Submission),
     Share(QueryId),
+    Refuse(QueryId, Error),
 }
 
 impl ShortPath {
-    pub(crate) fn add_query(&mut self, now: Instant, submission: Submission) {
-        self.provisional.insert(submission.header.query_id, (submission, now + ACCEPT_DELAY));
+    pub(crate) fn add_query(
+        &mut self,
+        now: Instant,
+        mut submission: Submission,
+        probation: Option<Probation>,
+    ) {
+        let needs_record = submission.accept_rule == AcceptRule::Immediate;
+        let accept_due = if needs_record { now } else { now + ACCEPT_DELAY };
+        if needs_record {
+            submission.accept_rule = AcceptRule::IfSlow;
+        }
+        let query = ProvisionalQuery { submission, accept_due, probation, needs_record };
+        self.provisional.insert(query.submission.header.query_id, query);
     }
 
     pub(crate) fn confirm_snapshots(&mut self, query_id: QueryId) {
-        if let Some((submission, _)) = self.provisional.get_mut(&query_id) {
-            submission.accept_rule = AcceptRule::IfSlow;
+        if let Some(query) = self.provisional.get_mut(&query_id) {
+            query.submission.accept_rule = AcceptRule::IfSlow;
         }
+    }
+
+    pub(crate) fn end_probation(&mut self, query_id: QueryId) {
+        self.provisional.entry(query_id).and_modify(|query| query.probation = None);
     }
 
     pub(crate) fn is_unchecked(&self, query_id: QueryId) -> bool {
         self.provisional
             .get(&query_id)
-            .is_some_and(|(it, _)| it.accept_rule == AcceptRule::Unchecked)
+            .is_some_and(|it| it.submission.accept_rule == AcceptRule::Unchecked)
     }
 
     /// Returns whether the query was provisional.
@@ -72,29 +102,50 @@ impl ShortPath {
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Instant> {
-        let confirmed =
-            self.provisional.values().filter(|(it, _)| it.accept_rule == AcceptRule::IfSlow);
+        let confirmed = (self.provisional.values())
+            .filter(|it| it.submission.accept_rule != AcceptRule::Unchecked);
         let write_due = self.queued_at.map(|time| time + self.get_commit_delay());
-        confirmed.map(|&(_, accept_due)| accept_due).chain(write_due).min()
+        confirmed.map(|it| it.accept_due).chain(write_due).min()
     }
 
-    /// Removes a query whose path is decided, if there is one.
+    /// Removes a query whose path is decided, if there is one. `queue` is that of the dashboards.
     pub(crate) fn choose_path(
         &mut self,
-        now: Instant,
-        drivers: &BTreeMap<QueryId, Driver>,
+        context: &mut Context,
+        queue: &mut QueryQueue,
+        drivers: &mut BTreeMap<QueryId, Driver>,
     ) -> Option<PathChoice> {
-        let mut decided = self.provisional.extract_if(.., |query_id, (submission, accept_due)| {
-            submission.accept_rule == AcceptRule::IfSlow
-                && (*accept_due <= now || drivers[query_id].get_held_outcome().is_some())
-        });
-        let (query_id, (submission, _)) = decided.next()?;
-        Some(match drivers[&query_id].get_held_outcome() {
+        let mut refusal = None;
+        let is_decided = |query_id: &QueryId, query: &mut ProvisionalQuery| {
+            let ProvisionalQuery { submission, accept_due, probation, needs_record } = query;
+            let driver = drivers.get_mut(query_id).expect("the query has a driver");
+            let is_due = submission.accept_rule == AcceptRule::IfSlow
+                && (*accept_due <= context.now
+                    || driver.get_held_outcome().is_some()
+                    || *needs_record && !driver.is_refusable());
+            let Some(probation) = probation.filter(|_| is_due && driver.is_refusable()) else {
+                return is_due;
+            };
+            let usage = driver.measure_usage(context);
+            let label = driver.create_label(context.node_id);
+            match probation.review_query(context, queue, &label, usage) {
+                Verdict::Continue => {
+                    *accept_due = context.now + REVIEW_INTERVAL;
+                    return false;
+                }
+                Verdict::Accept => {}
+                Verdict::Refuse(error) => refusal = Some(error),
+            }
+            true
+        };
+        let (query_id, query) = self.provisional.extract_if(.., is_decided).next()?;
+        Some(match (refusal, drivers[&query_id].get_held_outcome()) {
+            (Some(error), _) => PathChoice::Refuse(query_id, error),
             // The keys of result files have the provisional ID, and a failure may have left some.
-            Some(Outcome::Succeeded(result)) if result.files.is_empty() => {
+            (None, Some(Outcome::Succeeded(result))) if result.files.is_empty() => {
                 PathChoice::Share(query_id)
             }
-            _ => PathChoice::Accept(submission),
+            _ => PathChoice::Accept(query.submission),
         })
     }
 

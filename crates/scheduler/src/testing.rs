@@ -52,5 +52,13 @@ pub(crate) fn create_label(
 ) -> QueryLabel {
     let user = UserKey { id: user_id, ..UserKey::default() };
     let priority = Priority { class, accepted_at_micros };
-    QueryLabel { priority, user, work: Work::default(), thread_count: 1, is_out_of_group: false }
+    QueryLabel {
+        priority,
+        user,
+        work: Work::default(),
+        thread_count: 1,
+        is_out_of_group: false,
+        yield_seconds: 0.0,
+        measured_seconds: 0.0,
+    }
 }

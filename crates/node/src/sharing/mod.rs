@@ -12,13 +12,14 @@ mod peers;
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
 
 use metrics::counter;
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
 use shoal_cluster::Cluster;
-use shoal_core::{NodeId, QueryGraph, Tasks};
+use shoal_core::{Error, NodeId, QueryGraph, Tasks};
 use shoal_ledger::{Manifest, Outcome, QueryHeader};
 use shoal_scheduler::{Event, Progress};
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -31,6 +32,8 @@ use crate::memory::plans::estimate_graph_bytes;
 
 /// A query that scans less is not worth a request to other nodes, unless it has followers.
 const MIN_ANNOUNCED_BYTES: u64 = 32 << 20;
+/// Exceeds a leader's wait for admission and its probation. A query then follows it regardless.
+const LEADER_ADMISSION_TIMEOUT: Duration = Duration::from_secs(4);
 const MIN_ENTRY_BYTES: u64 = 2 << 10;
 const TYPICAL_ENTRY_BYTES: u64 = 32 << 10;
 /// A miss makes one more node run a query.
@@ -80,6 +83,8 @@ enum State {
     Idle,
     Running,
     Finished(Arc<Manifest>),
+    /// Its leader got the busy error, and so do the queries that waited for its admission.
+    Refused(Error),
     /// The result is in files, which expire with the query that wrote them.
     TooLarge,
 }
@@ -95,6 +100,8 @@ pub(crate) enum Role {
         key: u128,
         _entry: Arc<Entry>,
     },
+    /// It has waited for a leader that was refused. If each led in turn, the last would wait for all.
+    Refused(Error),
 }
 
 pub(crate) struct Leadership {
@@ -135,6 +142,10 @@ impl QuerySharing {
             _ => None,
         };
         if entry.is_too_large() {
+            return None;
+        }
+        if let State::Refused(error) = &*entry.state.borrow() {
+            *role = Role::Refused(error.clone());
             return None;
         }
         if let Some(graph) = entry.graph.get() {
@@ -242,9 +253,19 @@ impl Role {
         {
             return self;
         }
-        match execution.sharing.find_remote_leader(*key, entry, &mut None).await {
+        // Followers bypass admission, so this one waits for the leader's.
+        let (mut leader, mut state) = (None, RemoteState::Unadmitted);
+        let deadline = Instant::now() + LEADER_ADMISSION_TIMEOUT;
+        while matches!(state, RemoteState::Unadmitted) && Instant::now() < deadline {
+            state = execution.sharing.find_remote_leader(*key, entry, &mut leader).await;
+        }
+        match state {
             RemoteState::Absent => return self,
-            RemoteState::Running => _ = entry.graph.set(graph.clone()),
+            RemoteState::Refused(error) => {
+                self.record_refusal(&error);
+                return Self::Refused(error);
+            }
+            RemoteState::Unadmitted | RemoteState::Running => _ = entry.graph.set(graph.clone()),
             RemoteState::Finished(manifest) => {
                 _ = entry.graph.set(graph.clone());
                 execution.publish_outcome(manifest);
@@ -256,6 +277,14 @@ impl Role {
     /// Returns the value of [`QueryHeader::followed_key`].
     pub(crate) fn get_followed_key(&self) -> Option<[u8; 16]> {
         if let Self::Follower { key, .. } = self { Some(key.to_be_bytes()) } else { None }
+    }
+
+    /// Passes the busy `error` of a leader to the queries that wait for it. Later ones get a new entry.
+    pub(crate) fn record_refusal(&self, error: &Error) {
+        if let Self::Leader(Leadership { execution, admission: Some(_) }) = self {
+            execution.entry.state.send_replace(State::Refused(error.clone()));
+            execution.sharing.entries.lock().unfinished.remove(&execution.key);
+        }
     }
 
     /// Takes the answer to the submission of `header` and `graph`. A leader then lets others follow.
@@ -293,8 +322,8 @@ impl Execution {
             return false;
         }
         match self.sharing.find_remote_leader(self.key, &self.entry, leader).await {
-            RemoteState::Absent => return false,
-            RemoteState::Running => return true,
+            RemoteState::Absent | RemoteState::Refused(_) => return false,
+            RemoteState::Unadmitted | RemoteState::Running => return true,
             RemoteState::Finished(manifest) => self.publish_outcome(manifest),
         }
         false

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shoal_core::{NodeId, Result};
+use shoal_core::{Error, NodeId, Result};
 use shoal_ledger::Manifest;
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -38,6 +38,9 @@ enum Request {
 #[derive(Serialize, Deserialize)]
 pub(super) enum RemoteState<M = Arc<Manifest>> {
     Absent,
+    /// Its leader may still be refused.
+    Unadmitted,
+    Refused(Error),
     Running,
     Finished(M),
 }
@@ -99,6 +102,8 @@ impl QuerySharing {
         }
         Some(match self.call_peer(leader, &Request::Poll(key), POLL_TIMEOUT).await? {
             RemoteState::<Bytes>::Absent => RemoteState::Absent,
+            RemoteState::Unadmitted => RemoteState::Unadmitted,
+            RemoteState::Refused(error) => RemoteState::Refused(error),
             RemoteState::Running => RemoteState::Running,
             RemoteState::Finished(it) => RemoteState::Finished(Manifest::decode(&it).ok()?.into()),
         })
@@ -131,6 +136,8 @@ impl QuerySharing {
         let state = states.borrow().clone();
         Ok(encode_value(&match state {
             State::Idle | State::TooLarge => RemoteState::Absent,
+            State::Refused(error) => RemoteState::Refused(error),
+            State::Running if entry.graph.get().is_none() => RemoteState::Unadmitted,
             State::Running => RemoteState::Running,
             State::Finished(manifest) => RemoteState::Finished(manifest.encode()),
         }))

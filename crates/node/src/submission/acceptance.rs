@@ -1,17 +1,22 @@
 //! Gives a planned query its identity in the ledger, and a true accept time.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shoal_core::{Error, ErrorKind, QueryId, Result};
 use shoal_ledger::{IdempotencyKey, Lookup, Period, QueryHeader};
 use shoal_monitor::{PlanningTimes, StatementTrace};
-use shoal_scheduler::{AcceptRule, AdmissionRequest, Progress, Submission};
+use shoal_scheduler::{AcceptRule, AdmissionRequest, Event, Progress, Submission};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use crate::control::reservation::{EarlyStart, Reservation};
 use crate::control::waiters::Acceptance;
 use crate::sharing::Role;
 use crate::submission::service::NodeService;
+
+const ID_REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A query that is ready for the scheduler.
 pub(crate) struct PlannedSubmission {
@@ -21,6 +26,7 @@ pub(crate) struct PlannedSubmission {
     /// When [`QueryHeader::accepted_at`] was read.
     pub(crate) started_at: Instant,
     pub(crate) role: Role,
+    pub(crate) cancellation: CancellationToken,
     pub(crate) early_start: Option<EarlyStart>,
 }
 
@@ -108,7 +114,7 @@ impl NodeService {
 
     async fn submit_planned(
         &self,
-        PlannedSubmission { submission, times, trace, role, .. }: &mut PlannedSubmission,
+        PlannedSubmission { submission, times, trace, role, cancellation, .. }: &mut PlannedSubmission,
         key: Option<&mut IdempotencyKey>,
         reservation: Reservation,
     ) -> Result<Acceptance> {
@@ -123,10 +129,23 @@ impl NodeService {
         let (history, query_id) = (self.monitor.get_history(), submission.header.query_id);
         history.record_planning(query_id, *times, trace);
         let role = std::mem::take(role);
-        let acceptance = self.control.submit_query(submission.clone(), reservation).await;
+        let mut acceptance = pin!(self.control.submit_query(submission.clone(), reservation));
+        let acceptance = loop {
+            // The request is repeated, because the query may still be waiting for admission.
+            let request_id = async {
+                cancellation.cancelled().await;
+                self.control.send_event(Event::IdRequested(query_id));
+                sleep(ID_REQUEST_INTERVAL).await
+            };
+            tokio::select! {
+                acceptance = &mut acceptance => break acceptance,
+                () = request_id => {}
+            }
+        };
         let acceptance = acceptance.inspect_err(|error| {
             if error.kind == ErrorKind::Busy {
                 history.discard_planning(query_id);
+                role.record_refusal(error);
             }
         })?;
         if let Acceptance::Durable(progress) = &acceptance {

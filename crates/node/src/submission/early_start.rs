@@ -31,7 +31,8 @@ impl NodeService {
         {
             // Workers would mix the outputs of two plans that have one ID.
             Arc::make_mut(&mut planned.submission.header).query_id = self.create_query_id();
-            planned.early_start = self.control.start_early(planned.submission.clone()).await?;
+            let early_start = self.control.start_early(planned.submission.clone()).await;
+            planned.early_start = early_start.inspect_err(|it| planned.role.record_refusal(it))?;
         }
         if predictions.check_objects().await {
             return outcome;

@@ -487,7 +487,7 @@ impl NodeService {
         let accepted_at_micros = get_unix_micros() - started_at.elapsed().as_micros() as u64;
         let accepted_at = self.ledger.get_store_time() - started_at.elapsed();
         let (session, query) = (request.session.clone(), request.query.clone());
-        let trace = request.trace.clone();
+        let (trace, cancellation) = (request.trace.clone(), request.cancellation.clone());
         let (planner, options) = (Arc::clone(&self.planner), self.create_split_options(&request));
         let (class, user) = (session.get_workload_class(), session.derive_user_key());
         let result_index = Arc::clone(&self.result_index);
@@ -534,6 +534,10 @@ impl NodeService {
             self.run_planning(request, plan).await?;
         let graph = self.plan_memory.admit_graph(graph, class, is_memory_short())?;
         let role = role.defer_to_peers(&graph).await;
+        if let Role::Refused(error) = role {
+            shoal_scheduler::count_refusal(class);
+            return Err(error);
+        }
         let header = QueryHeader {
             query_id,
             user: session.get_user().to_owned(),
@@ -561,7 +565,15 @@ impl NodeService {
         let times = PlanningTimes::new(queue_time, catalog_time, planning_time);
         let accept_rule = if is_keyed { AcceptRule::Keyed } else { AcceptRule::IfSlow };
         let submission = Submission { header: Arc::new(header), graph, accept_rule, planning_time };
-        Ok(PlannedSubmission { submission, times, trace, started_at, role, early_start: None })
+        Ok(PlannedSubmission {
+            submission,
+            times,
+            trace,
+            started_at,
+            role,
+            cancellation,
+            early_start: None,
+        })
     }
 
     fn describe_progress(&self, user: &str, progress: &Progress) -> QueryStatus {

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 /// Of the rates of arrivals.
-pub(super) const ARRIVAL_TIME_CONSTANT: Duration = Duration::from_secs(10);
+const ARRIVAL_TIME_CONSTANT: Duration = Duration::from_secs(10);
 
 /// A sum whose terms decay exponentially.
 pub(super) struct DecayingSum {

@@ -2,20 +2,23 @@
 //!
 //! A driver tells its whole group of any query that is not trivial, as soon as it has admitted it
 //! and again when it finishes. So each node knows the group's backlog, and decides alone.
+//!
+//! `queue` lets a query start, or leaves it in `waiting`. A dashboard's then runs on `probation`, unless
+//! its accept record must precede its start. Only such a query is judged by estimates alone.
 
 mod demand;
-mod heavy_panels;
-mod late_shapes;
+mod late_budget;
+mod probation;
 mod queue;
 #[cfg(test)]
 mod tests;
 mod waiting;
 
 use std::task::Poll;
-use std::time::Instant;
 
 use shoal_core::{Error, ErrorKind, Priority, QueryId, Result, UserKey, WorkloadClass};
 
+pub(crate) use self::probation::{Probation, Usage, Verdict};
 pub(crate) use self::queue::QueryQueue;
 use self::waiting::WaitingQuery;
 use crate::context::Context;
@@ -45,21 +48,35 @@ pub(crate) fn check_unplanned_query(
     queues: &mut QueryQueues,
     request: &AdmissionRequest,
 ) -> Result<()> {
-    check_query(context, queues, request, None, context.now).map(drop)
+    if !context.options.is_enabled(Mechanism::Admission) {
+        return Ok(());
+    }
+    let queue = &mut queues[request.class as usize];
+    let result = queue.check_room(context, request.user, None, true, context.now);
+    result.map(drop).inspect_err(|_| {
+        queue.record_refusal(context, None);
+        queue.demand.record_query(context.now, None);
+        count_refusal(request.class);
+    })
 }
 
 /// Admits or refuses a query, or lets it wait until [`retry_waiting_queries`] does.
 pub(crate) fn request_admission(
-    context: &Context,
+    context: &mut Context,
     queues: &mut QueryQueues,
     query_id: QueryId,
     request: AdmissionRequest,
     work: Work,
+    is_refusable: bool,
 ) -> Poll<Result<()>> {
-    if queues[request.class as usize].has_query(query_id) {
+    if queues[request.class as usize].find_arrival(query_id).is_some() {
         return Poll::Ready(Ok(()));
     }
-    admit_or_enqueue(context, queues, WaitingQuery { query_id, request, work, since: context.now })
+    admit_or_enqueue(
+        context,
+        queues,
+        WaitingQuery { query_id, request, work, is_refusable, since: context.now },
+    )
 }
 
 /// Emits [`Action::EndAdmissionWait`] for each waiting query that now fits, or has waited too long.
@@ -67,7 +84,8 @@ pub(crate) fn retry_waiting_queries(context: &mut Context, queues: &mut QueryQue
     let class = WorkloadClass::Dashboard;
     for _ in 0..queues[class as usize].waiting.start_retry(context.now) {
         let Some(query) = queues[class as usize].waiting.pop_query() else { break };
-        let (query_id, user, work) = (query.query_id, query.request.user, query.work);
+        let WaitingQuery { query_id, request: AdmissionRequest { user, .. }, work, since, .. } =
+            query;
         if let Poll::Ready(result) = admit_or_enqueue(context, queues, query) {
             if result.is_ok() {
                 // The next decision must count it, although its submission comes later.
@@ -77,8 +95,10 @@ pub(crate) fn retry_waiting_queries(context: &mut Context, queues: &mut QueryQue
                     work,
                     thread_count: count_group_threads(context, class) as u32,
                     is_out_of_group: false,
+                    yield_seconds: 0.0,
+                    measured_seconds: 0.0,
                 };
-                queues[class as usize].add_query(context, query_id, label, context.node_id);
+                queues[class as usize].add_waited_query(context, query_id, label, since);
             }
             context.emit(Action::EndAdmissionWait(query_id, result));
         }
@@ -86,11 +106,11 @@ pub(crate) fn retry_waiting_queries(context: &mut Context, queues: &mut QueryQue
 }
 
 fn admit_or_enqueue(
-    context: &Context,
+    context: &mut Context,
     queues: &mut QueryQueues,
     query: WaitingQuery,
 ) -> Poll<Result<()>> {
-    if check_query(context, queues, &query.request, Some(query.work), query.since)? {
+    if check_query(context, queues, &query)? {
         return Poll::Ready(Ok(()));
     }
     if query.since == context.now {
@@ -100,37 +120,40 @@ fn admit_or_enqueue(
     Poll::Pending
 }
 
-/// Returns whether a query that has waited `since` then fits, or the busy error if it may not wait
-/// for that. `work` is `None` before it is planned.
+/// Returns whether a query may start, or the busy error if it may not wait for that.
 fn check_query(
-    context: &Context,
+    context: &mut Context,
     queues: &mut QueryQueues,
-    request: &AdmissionRequest,
-    work: Option<Work>,
-    since: Instant,
+    query: &WaitingQuery,
 ) -> Result<bool> {
-    if !context.options.is_enabled(Mechanism::Admission) {
+    let WaitingQuery { query_id, ref request, work, is_refusable, since } = *query;
+    if !context.options.is_enabled(Mechanism::Admission) || context.costs.is_trivial(work) {
         return Ok(true);
     }
-    if work.is_some_and(|work| context.costs.is_trivial(work)) {
-        return Ok(true);
-    }
-    let cpu_seconds = work.map(|work| context.costs.estimate_query_seconds(work));
-    let seconds = cpu_seconds.map(|it| it / count_group_threads(context, request.class) as f64);
+    let cpu_seconds = context.costs.estimate_query_seconds(work);
+    let thread_count = count_group_threads(context, request.class) as f64;
+    let seconds = cpu_seconds / thread_count;
     let queue = &mut queues[request.class as usize];
-    let is_starved = work.is_some_and(|work| queue.is_starved(context, work, seconds));
-    let judged_seconds = if is_starved { Some(0.0) } else { seconds };
-    (work.zip(seconds))
-        .map_or(Ok(()), |(work, seconds)| queue.check_heavy_panel(context, work, seconds))
-        .and_then(|()| {
-            let result = queue.check_room(context, request.user, judged_seconds, since);
-            result.inspect_err(|_| queue.record_refusal(context, work))
-        })
-        .inspect_err(|_| {
-            queue.demand.record_query(context.now, cpu_seconds);
-            let class = request.class.get_name();
-            metrics::counter!("shoal_queries_refused_total", "class" => class).increment(1);
-        })
+    let result = match is_refusable {
+        true => {
+            queue.check_heavy_slot(context, context.costs.estimate_min_seconds(work) / thread_count)
+        }
+        false => queue.check_heavy_estimate(context, query_id, work, seconds),
+    };
+    let result = result.inspect_err(|_| context.costs.record_heavy_query(context.now, work));
+    let result = result.and_then(|()| {
+        let result = queue.check_room(context, request.user, Some(seconds), is_refusable, since);
+        result.inspect_err(|_| queue.record_refusal(context, Some(work)))
+    });
+    result.inspect_err(|_| {
+        queue.demand.record_query(context.now, Some(cpu_seconds));
+        count_refusal(request.class);
+    })
+}
+
+/// Counts a query of `class` that gets the busy error.
+pub fn count_refusal(class: WorkloadClass) {
+    metrics::counter!("shoal_queries_refused_total", "class" => class.get_name()).increment(1);
 }
 
 fn count_group_threads(context: &Context, class: WorkloadClass) -> u64 {

@@ -1,4 +1,4 @@
-//! Predicts the latency of the unfinished queries of one class, from their estimated cost.
+//! The unfinished queries of one class, and whether another may start behind them.
 //!
 //! A quantity of work is expressed as the seconds for which it occupies all threads that share it.
 
@@ -7,17 +7,29 @@ use std::time::{Duration, Instant};
 
 use shoal_core::{Error, ErrorKind, NodeId, Priority, QueryId, Result, UserKey, WorkloadClass};
 
-use super::demand::{ARRIVAL_TIME_CONSTANT, DecayingSum, Demand};
-use super::heavy_panels::{HeavyBacklog, HeavyPanelLimit};
+use super::demand::{DecayingSum, Demand};
+use super::late_budget::{LateBudget, LateQuery};
+use super::probation::{DEADLINE_SHARE, report_late_query};
 use super::waiting::WaitingQueries;
 use crate::context::Context;
 use crate::costs::{Work, compute_yield_seconds};
 use crate::message::QueryLabel;
+use crate::options::DEFAULT_OBJECTIVE;
 
-/// The rest of the objective is for the catalog, the ledger and the error of the estimate.
-const QUEUE_SHARE_OF_OBJECTIVE: f64 = 0.75;
-/// A dashboard query waits for admission while its predicted delay exceeds this share of that limit.
-const MAX_DELAY_SHARE: f64 = 0.6;
+/// A dashboard query starts if it would wait for the threads for under this share of the objective.
+pub(super) const MAX_WAIT_SHARE: f64 = 0.45;
+/// A dashboard query is heavy if it needs more than this share of the objective.
+const HEAVY_SHARE: f64 = 0.15;
+/// One that is known to need more than this share may be refused without a probation.
+const MIN_UNTRIED_SHARE: f64 = 0.25;
+/// Lighter queries leave one that waits about half of the threads.
+pub(super) const CONTENTION_FACTOR: f64 = 2.0;
+/// The messages of this many dashboard queries for each thread delay a node as much as the longest wait.
+const MAX_QUERIES_PER_THREAD: u32 = 48;
+/// A smaller node counts as having this many threads, because it knows of its whole group's queries.
+const MIN_COUNTED_THREADS: u32 = 4;
+/// Without probation nothing corrects an estimate that is too low, so the backlog counts this many times.
+const ESTIMATE_SAFETY_FACTOR: f64 = 2.5;
 const MAX_ANALYST_LATENCY_SECONDS: f64 = 20.0;
 /// A smaller query is admitted behind any queue, if its user has little of that.
 const SMALL_ANALYST_QUERY_SECONDS: f64 = 0.1;
@@ -30,45 +42,35 @@ const FREE_ENTRIES_PER_ANALYST_QUERY: usize = 3;
 const PLANNING_SECONDS: f64 = 0.004;
 /// An overload lasts until this multiple of the latency limit after the last refusal.
 const OVERLOAD_LIFETIME: f64 = 3.0;
-/// In an overload, light queries leave heavy ones about half of the threads.
-const OVERLOADED_HEAVY_FACTOR: f64 = 2.0;
 /// What the executor gives analysts while both classes wait.
 const ANALYST_SHARE: f64 = 0.125;
 const COMPETITION_TIME_CONSTANT: Duration = Duration::from_secs(3);
-const THROUGHPUT_TIME_CONSTANT: Duration = Duration::from_millis(500);
-/// The throughput that is assumed without evidence of a higher one, as a share of the threads. An
-/// idle node is also assumed to have been this busy.
-const MIN_THROUGHPUT: f64 = 0.3;
-/// A group that is less busy has idle threads.
-const SATURATED_SHARE: f64 = 0.9;
+const OCCUPANCY_TIME_CONSTANT: Duration = Duration::from_millis(500);
 /// A live driver sends each worker a message more often.
 const MAX_DRIVER_SILENCE: Duration = Duration::from_secs(6);
 
 /// The unfinished queries of one class that this node knows of.
 pub(crate) struct QueryQueue {
     class: WorkloadClass,
+    objective_seconds: f64,
+    /// The longest delay that a new query may have.
     max_latency_seconds: f64,
     entries: BTreeMap<QueryId, Entry>,
     /// The number of queries that this node is planning.
     pub(crate) planning_count: usize,
     pub(crate) demand: Demand,
     pub(crate) waiting: WaitingQueries,
-    /// The estimates of the queries that have finished.
-    finished_seconds: DecayingSum,
+    /// The number of entries that were ever added.
+    pub(super) arrival_count: u64,
+    recent_arrivals: DecayingSum,
+    late_budget: LateBudget,
     /// The time for which this node has had batches of the class, as a share of its threads.
     busy_seconds: DecayingSum,
-    heavy_panels: HeavyPanelLimit,
     /// The share of the threads that a higher class is expected to use.
     competing_share: f64,
-    /// When the latest query of each recent shape was admitted.
-    admitted_shapes: BTreeMap<u64, Instant>,
     refused_at: Option<Instant>,
     /// When a query last had to wait, or was nearly late.
     congested_at: Option<Instant>,
-    /// When the first query of the current congestion did not fit.
-    full_since: Option<Instant>,
-    finished_at: Instant,
-    heavy_finished_at: Option<Instant>,
 }
 
 struct Entry {
@@ -79,14 +81,16 @@ struct Entry {
     /// The estimate, as of the last query of its shape that finished.
     cpu_seconds: f64,
     served_seconds: f64,
-    /// The longest notable delay since its arrival that was not its own: the latency of a light
-    /// query, or a period in which no query ended.
-    shared_delay: Duration,
 }
 
 impl Entry {
     fn estimate_planned_seconds(&self) -> f64 {
-        self.cpu_seconds / f64::from(self.label.thread_count.max(1))
+        (self.cpu_seconds / f64::from(self.label.thread_count.max(1)))
+            .max(self.label.measured_seconds.into())
+    }
+
+    fn get_measured_seconds(&self) -> f64 {
+        self.served_seconds.max(self.label.measured_seconds.into())
     }
 
     fn estimate_total_seconds(&self) -> f64 {
@@ -131,26 +135,24 @@ impl QueryQueue {
     pub(crate) fn new(context: &Context, class: WorkloadClass) -> Self {
         let objective_seconds = context.options.dashboard_latency_objective.as_secs_f64();
         let max_latency_seconds = match class {
-            WorkloadClass::Dashboard => QUEUE_SHARE_OF_OBJECTIVE * objective_seconds,
+            WorkloadClass::Dashboard => MAX_WAIT_SHARE * objective_seconds,
             WorkloadClass::Analyst => MAX_ANALYST_LATENCY_SECONDS,
         };
         Self {
             class,
+            objective_seconds,
             max_latency_seconds,
             entries: BTreeMap::new(),
             planning_count: 0,
             demand: Demand::default(),
             waiting: WaitingQueries::new(context.options.dashboard_latency_objective),
-            finished_seconds: DecayingSum::new(THROUGHPUT_TIME_CONSTANT),
-            busy_seconds: DecayingSum::new(THROUGHPUT_TIME_CONSTANT),
-            heavy_panels: HeavyPanelLimit::new(max_latency_seconds, objective_seconds),
+            arrival_count: 0,
+            recent_arrivals: DecayingSum::default(),
+            late_budget: LateBudget::new(context.now),
+            busy_seconds: DecayingSum::new(OCCUPANCY_TIME_CONSTANT),
             competing_share: 0.0,
-            admitted_shapes: BTreeMap::new(),
             refused_at: None,
             congested_at: None,
-            full_since: None,
-            finished_at: context.now,
-            heavy_finished_at: None,
         }
     }
 
@@ -174,13 +176,23 @@ impl QueryQueue {
             heard_at: now,
             cpu_seconds: context.costs.estimate_query_seconds(label.work),
             served_seconds: 0.0,
-            shared_delay: Duration::ZERO,
         };
-        self.heavy_panels.record_arrival(now, entry.estimate_total_seconds());
         self.entries.insert(id, entry);
-        if self.admitted_shapes.insert(label.work.shape, now).is_none() {
-            self.admitted_shapes.retain(|_, time| now < *time + ARRIVAL_TIME_CONSTANT);
-        }
+        self.arrival_count += 1;
+        self.late_budget.record_arrival(now);
+        self.recent_arrivals.add_term(now, 1.0);
+    }
+
+    /// Adds a query of this node that has waited for admission `since` then.
+    pub(super) fn add_waited_query(
+        &mut self,
+        context: &Context,
+        id: QueryId,
+        label: QueryLabel,
+        since: Instant,
+    ) {
+        self.add_query(context, id, label, context.node_id);
+        self.entries.entry(id).and_modify(|entry| entry.arrived_at = since);
     }
 
     /// `service` is a compute time divided by this node's thread count.
@@ -203,8 +215,12 @@ impl QueryQueue {
         self.busy_seconds.get_rate(now).min(1.0)
     }
 
-    pub(super) fn has_query(&self, id: QueryId) -> bool {
-        self.entries.contains_key(&id)
+    pub(super) fn find_arrival(&self, id: QueryId) -> Option<Instant> {
+        self.entries.get(&id).map(|entry| entry.arrived_at)
+    }
+
+    pub(super) fn count_queries(&self) -> usize {
+        self.entries.len()
     }
 
     pub(crate) fn remove_driver(&mut self, driver: NodeId) {
@@ -213,8 +229,6 @@ impl QueryQueue {
 
     pub(crate) fn finish_query(&mut self, context: &Context, id: QueryId) {
         let now = context.now;
-        let previous_end = std::mem::replace(&mut self.finished_at, now);
-        self.record_shared_delay(now, previous_end);
         let Some(entry) = self.entries.remove(&id) else { return };
         for other in self.entries.values_mut() {
             if other.label.work.shape == entry.label.work.shape {
@@ -222,45 +236,14 @@ impl QueryQueue {
             }
         }
         if now < entry.heard_at + MAX_DRIVER_SILENCE {
-            let total_seconds = entry.estimate_total_seconds();
-            self.finished_seconds.add_term(now, total_seconds);
-            if (now - entry.arrived_at).as_secs_f64() > MAX_DELAY_SHARE * self.max_latency_seconds {
+            let latency_seconds = (now - entry.arrived_at).as_secs_f64();
+            if latency_seconds > self.max_latency_seconds {
                 self.congested_at = Some(now);
             }
-            if self.heavy_panels.is_heavy(total_seconds) {
-                if self.is_entry_late(context, &entry) {
-                    let has_shared = self.heavy_finished_at > Some(entry.arrived_at)
-                        || (self.entries.values())
-                            .any(|it| self.heavy_panels.is_heavy(it.estimate_total_seconds()));
-                    self.heavy_panels.record_late_query(
-                        now,
-                        entry.label.work.shape,
-                        total_seconds,
-                        has_shared,
-                    );
-                }
-                self.heavy_finished_at = Some(now);
-            } else {
-                self.record_shared_delay(now, entry.arrived_at);
+            if latency_seconds > self.objective_seconds {
+                self.late_budget.record_late_query();
             }
         }
-    }
-
-    fn record_shared_delay(&mut self, now: Instant, started_at: Instant) {
-        if (now - started_at).as_secs_f64() > self.max_latency_seconds / 2.0 {
-            for entry in self.entries.values_mut() {
-                entry.shared_delay = entry.shared_delay.max(now - started_at.max(entry.arrived_at));
-            }
-        }
-    }
-
-    /// See [`HeavyPanelLimit::is_late`].
-    fn is_entry_late(&self, context: &Context, entry: &Entry) -> bool {
-        let shared_delay = (self.entries.values())
-            .filter(|other| !self.heavy_panels.is_heavy(other.estimate_total_seconds()))
-            .map(|other| context.now - other.arrived_at)
-            .fold(entry.shared_delay, Duration::max);
-        self.heavy_panels.is_late(context.now - entry.arrived_at, shared_delay)
     }
 
     /// Returns whether this node has recently refused a query.
@@ -268,24 +251,6 @@ impl QueryQueue {
         self.refused_at.is_some_and(|time| {
             (now - time).as_secs_f64() < OVERLOAD_LIFETIME * self.max_latency_seconds
         })
-    }
-
-    /// Returns whether a query should be judged like the lightest, because its shape has long had no
-    /// turn. Lighter queries keep an overloaded queue too full for a heavy one.
-    pub(super) fn is_starved(
-        &self,
-        context: &Context,
-        work: Work,
-        own_seconds: Option<f64>,
-    ) -> bool {
-        self.class == WorkloadClass::Dashboard
-            && self.is_overloaded(context.now)
-            && own_seconds < Some(self.max_latency_seconds / 2.0)
-            && context.costs.is_query_known(work)
-            && self
-                .admitted_shapes
-                .get(&work.shape)
-                .is_none_or(|&time| context.now >= time + ARRIVAL_TIME_CONSTANT)
     }
 
     /// Returns whether queries are being refused, have to wait, or are nearly late.
@@ -296,51 +261,120 @@ impl QueryQueue {
                 .is_some_and(|it| (now - it).as_secs_f64() < self.max_latency_seconds)
     }
 
-    /// Returns the busy error for a heavy dashboard query that would wait for other heavy ones. That
-    /// refusal starts no overload, because lighter queries still fit.
-    pub(super) fn check_heavy_panel(
+    /// Returns whether more than one dashboard's queries have arrived in about the last 10 s.
+    pub(super) fn is_shared(&self, now: Instant) -> bool {
+        self.recent_arrivals.get_value(now).max(self.entries.len() as f64) > MIN_QUERY_LIMIT as f64
+    }
+
+    pub(super) fn is_heavy(&self, total_seconds: f64) -> bool {
+        total_seconds > HEAVY_SHARE * self.objective_seconds
+    }
+
+    /// Returns the remaining work of the queries that have proved heavy, and precede the one of `label`.
+    pub(super) fn sum_earlier_heavy_work(
+        &self,
+        label: &QueryLabel,
+        id: QueryId,
+        own_seconds: f64,
+    ) -> f64 {
+        let is_earlier = |(other_id, other): &(&QueryId, &Entry)| {
+            **other_id != id && (other.label.priority, **other_id) < (label.priority, id)
+        };
+        (self.entries.iter().filter(is_earlier).map(|(_, entry)| entry))
+            .filter(|it| self.is_heavy(it.get_measured_seconds()))
+            .map(|it| it.estimate_remaining_seconds().min(own_seconds))
+            .sum()
+    }
+
+    /// Returns the busy error for a heavy dashboard query that cannot run on probation, and by its estimate
+    /// would be late. That starts no overload, because lighter queries still fit.
+    pub(super) fn check_heavy_estimate(
         &self,
         context: &Context,
+        id: QueryId,
         work: Work,
         estimated_seconds: f64,
     ) -> Result<()> {
-        if self.class != WorkloadClass::Dashboard {
-            return Ok(());
-        }
-        let entries =
-            self.entries.values().filter(|entry| context.now < entry.heard_at + MAX_DRIVER_SILENCE);
-        // The estimate for a shape that has never finished is a guess, unlike the time that it has run.
-        let is_known = context.costs.is_query_known(work);
-        let own_seconds = (entries.clone())
-            .filter(|entry| entry.label.work.shape == work.shape)
-            .map(|entry| {
-                let size_ratio = work.input_bytes as f64 / entry.label.work.input_bytes as f64;
-                entry.served_seconds * size_ratio.min(1.0)
+        // The unfinished queries of its shape are later evidence than the finished ones.
+        let own_seconds = (self.entries.values().filter(|it| it.label.work.shape == work.shape))
+            .map(|it| {
+                let size_ratio = work.input_bytes as f64 / it.label.work.input_bytes as f64;
+                it.get_measured_seconds() * size_ratio.min(1.0)
             })
-            .fold(if is_known { estimated_seconds } else { 0.0 }, f64::max);
-        let heavy_entries =
-            entries.filter(|entry| self.heavy_panels.is_heavy(entry.estimate_total_seconds()));
-        let overdue_count = (heavy_entries.clone())
-            .filter(|entry| entry.label.work.shape == work.shape)
-            .filter(|entry| self.is_entry_late(context, entry))
-            .count();
-        let heavy_seconds = heavy_entries
-            // A much heavier query is overtaken, so it adds no more than this one's cost.
-            .map(|entry| entry.estimate_remaining_seconds().min(own_seconds))
-            .sum::<f64>();
-        let correction =
-            if self.is_overloaded(context.now) { OVERLOADED_HEAVY_FACTOR } else { 1.0 };
-        let backlog = HeavyBacklog { seconds: correction * heavy_seconds, overdue_count };
-        self.heavy_panels.check_room(context.now, work.shape, own_seconds, backlog)
+            .fold(estimated_seconds, f64::max);
+        let earlier_seconds = self.sum_heavy_estimates(own_seconds);
+        let queue_seconds = earlier_seconds + self.measure_wait(context);
+        let is_admitted = self.class != WorkloadClass::Dashboard
+            || !self.is_heavy(own_seconds)
+            || !self.is_shared(context.now)
+            || CONTENTION_FACTOR * (own_seconds + queue_seconds)
+                < DEADLINE_SHARE * self.objective_seconds
+            || earlier_seconds == 0.0 && self.allows_late_query(context, id, LateQuery::Oversized);
+        if is_admitted { Ok(()) } else { Err(report_late_query(own_seconds, queue_seconds)) }
     }
 
-    /// Returns whether a query of `own_seconds` fits, or the busy error if it may not wait for that.
+    /// Returns the busy error for a query that needs at least `min_seconds`, if its probation would end in
+    /// that error because of other queries. An idle group starts it, so a wrong estimate is corrected.
+    pub(super) fn check_heavy_slot(&self, context: &Context, min_seconds: f64) -> Result<()> {
+        if min_seconds < MIN_UNTRIED_SHARE * self.objective_seconds || !self.is_shared(context.now)
+        {
+            return Ok(());
+        }
+        let queue_seconds = self.sum_heavy_estimates(min_seconds) + self.measure_wait(context);
+        let seconds = min_seconds + CONTENTION_FACTOR * queue_seconds;
+        if queue_seconds > 0.0 && seconds > self.objective_seconds {
+            return Err(report_late_query(min_seconds, queue_seconds));
+        }
+        Ok(())
+    }
+
+    /// A much heavier query is overtaken, so it adds no more than `own_seconds`.
+    fn sum_heavy_estimates(&self, own_seconds: f64) -> f64 {
+        let heavy_entries =
+            self.entries.values().filter(|it| self.is_heavy(it.estimate_total_seconds()));
+        heavy_entries.map(|it| it.estimate_remaining_seconds().min(own_seconds)).sum()
+    }
+
+    /// Returns whether the query `id` may run although it will miss the objective.
+    pub(super) fn allows_late_query(
+        &self,
+        context: &Context,
+        id: QueryId,
+        kind: LateQuery,
+    ) -> bool {
+        let now = context.now;
+        let is_overdue = |(other_id, entry): &(&QueryId, &Entry)| {
+            **other_id != id
+                && (now - entry.arrived_at).as_secs_f64() > DEADLINE_SHARE * self.objective_seconds
+        };
+        let is_busy = match kind {
+            LateQuery::Oversized => self.is_congested(now),
+            _ => self.is_overloaded(now) || self.is_heavy(self.measure_wait(context)),
+        };
+        !is_busy
+            && self.late_budget.has_credit(kind, self.entries.iter().filter(is_overdue).count())
+    }
+
+    /// Returns the seconds by which the group's median node is behind with dashboards' batches.
+    pub(super) fn measure_wait(&self, context: &Context) -> f64 {
+        let group = context.peers.get_eligible(context.peers.get_local_group(self.class));
+        context.loads.compute_median_wait(context.now, context.node_id, group)
+    }
+
+    /// Returns how busy the group's busiest node is.
+    pub(super) fn measure_busy_share(&self, context: &Context) -> f64 {
+        let group = context.peers.get_eligible(context.peers.get_local_group(self.class));
+        context.loads.find_max_busy_share(group)
+    }
+
+    /// Returns whether a query of `own_seconds` may start, or the busy error if it may not wait for that.
     /// `own_seconds` is `None` before planning.
     pub(super) fn check_room(
         &mut self,
         context: &Context,
         user: UserKey,
         own_seconds: Option<f64>,
+        is_refusable: bool,
         waiting_since: Instant,
     ) -> Result<bool> {
         let now = context.now;
@@ -349,30 +383,29 @@ impl QueryQueue {
         let query_count = self.entries.len() + planning_count;
         let free_count = MAX_QUERY_LIMIT.saturating_sub(query_count);
         let own_seconds = own_seconds.unwrap_or(0.0);
-        let (latency_seconds, limit) = match self.class {
-            WorkloadClass::Dashboard => (
-                self.predict_dashboard_delay(context, own_seconds),
-                (MAX_DELAY_SHARE * self.max_latency_seconds)
-                    .min(self.max_latency_seconds - (now - waiting_since).as_secs_f64()),
-            ),
+        let latency_seconds = match self.class {
+            WorkloadClass::Dashboard if is_refusable => {
+                self.estimate_dashboard_wait(context, own_seconds)
+            }
+            WorkloadClass::Dashboard => self
+                .estimate_dashboard_wait(context, own_seconds)
+                .max(self.predict_dashboard_wait(now, own_seconds)),
             WorkloadClass::Analyst => {
                 self.check_analyst_count(user, free_count)?;
-                (self.predict_analyst_latency(context, own_seconds), self.max_latency_seconds)
+                self.predict_analyst_latency(context, own_seconds)
             }
         };
+        let limit = self.max_latency_seconds;
         let is_tolerable =
             own_seconds < SMALL_ANALYST_QUERY_SECONDS || latency_seconds < 2.0 * limit;
         let min_query_limit = if self.is_overloaded(now) { 1 } else { MIN_QUERY_LIMIT };
         let planning_seconds = PLANNING_SECONDS * planning_count as f64;
-        if free_count > 0 && planning_seconds < self.max_latency_seconds {
+        if free_count > 0 && planning_seconds < limit {
             if query_count < min_query_limit
-                || latency_seconds < limit * self.compute_idle_factor(context)
+                || latency_seconds < limit
                 || is_tolerable && self.is_below_fair_share(user)
             {
                 return Ok(true);
-            }
-            if !self.is_congested(now) || self.full_since.is_none() {
-                self.full_since = Some(now);
             }
             self.congested_at = Some(now);
             if self.class == WorkloadClass::Dashboard
@@ -389,23 +422,10 @@ impl QueryQueue {
         Err(Error::new(ErrorKind::Busy, message))
     }
 
-    /// Notes that [`Self::check_room`] has refused a query, whose `work` is `None` before planning.
+    /// Notes that a query was refused for its wait. Its `work` is `None` before planning.
     pub(super) fn record_refusal(&mut self, context: &Context, work: Option<Work>) {
         work.inspect(|&work| self.waiting.record_refusal(context, work));
         self.refused_at = Some(context.now);
-    }
-
-    /// Returns the factor by which the limit rises while the group is not busy. A delay is then due to a
-    /// few nodes or queries, which a refusal would not relieve. The measure lags behind a burst, so it
-    /// applies only once the queue has been full for that long.
-    fn compute_idle_factor(&self, context: &Context) -> f64 {
-        let is_measured = self.is_congested(context.now)
-            && self.full_since.is_some_and(|it| context.now > it + THROUGHPUT_TIME_CONSTANT);
-        if self.class != WorkloadClass::Dashboard || !is_measured {
-            return 1.0;
-        }
-        let group = context.peers.get_eligible(context.peers.get_local_group(self.class));
-        (SATURATED_SHARE / context.loads.compute_busy_share(group)).clamp(1.0, 2.0).powi(2)
     }
 
     /// The estimates do not see a query that computes much on little input.
@@ -418,37 +438,46 @@ impl QueryQueue {
         Err(Error::new(ErrorKind::Busy, message))
     }
 
-    /// Returns the time for which the unfinished queries would delay a new one. Their estimates are
-    /// divided by the rate at which estimates have just been finished, so a common error cancels, and
-    /// so does a resource that is scarcer than the threads.
-    fn predict_dashboard_delay(&self, context: &Context, own_seconds: f64) -> f64 {
-        let (now, own_yield_seconds) = (context.now, compute_yield_seconds(own_seconds));
-        let mut backlog = Backlog::default();
-        for entry in self.entries.values() {
-            let total_seconds = entry.estimate_total_seconds();
-            // A query that has exceeded its estimate is expected to exceed it by as much again.
-            let remaining_seconds = (entry.estimate_remaining_seconds())
-                .max(entry.served_seconds - entry.estimate_planned_seconds());
-            let age_seconds = (now - entry.arrived_at).as_secs_f64();
-            let lead_seconds =
-                age_seconds + own_yield_seconds - compute_yield_seconds(total_seconds);
+    /// Returns the time for which a new query would wait for the threads: that of the earlier ones, plus
+    /// its own yield. So the heaviest are the first that do not start, and a lookup is the last.
+    fn estimate_dashboard_wait(&self, context: &Context, own_seconds: f64) -> f64 {
+        let thread_count = context.peers.get_thread_count(context.node_id).max(MIN_COUNTED_THREADS);
+        // The measured wait lags behind a burst, and the number of queries does not.
+        let count_share =
+            self.entries.len() as f64 / f64::from(MAX_QUERIES_PER_THREAD * thread_count);
+        self.measure_wait(context).max(count_share * self.max_latency_seconds)
+            + self.compute_own_yield(own_seconds)
+    }
+
+    /// A shorter objective must leave an idle group room for the longest yield.
+    fn compute_own_yield(&self, own_seconds: f64) -> f64 {
+        compute_yield_seconds(own_seconds)
+            * (self.objective_seconds / DEFAULT_OBJECTIVE.as_secs_f64()).min(1.0)
+    }
+
+    /// The same from the estimates of the unfinished queries, for one that cannot be refused later.
+    fn predict_dashboard_wait(&self, now: Instant, own_seconds: f64) -> f64 {
+        let own_yield_seconds = compute_yield_seconds(own_seconds);
+        let estimate_delay = |entry: &Entry| {
+            let remaining_seconds = entry.estimate_remaining_seconds();
+            // A query that the new one overtakes is delayed by the new one's cost.
+            let min_seconds = remaining_seconds.min(own_seconds);
+            // No refusal would save such a query.
+            if entry.estimate_total_seconds() > DEADLINE_SHARE * self.objective_seconds {
+                return min_seconds;
+            }
+            let lead_seconds = (now - entry.arrived_at).as_secs_f64() + own_yield_seconds
+                - f64::from(entry.label.yield_seconds);
             let service =
                 Duration::try_from_secs_f64(lead_seconds).map(Priority::compute_service_limit);
-            // A query that the new one overtakes is delayed by the new one's cost.
-            let seconds = (service.unwrap_or_default().as_secs_f64() - entry.served_seconds)
-                .clamp(remaining_seconds.min(own_seconds), remaining_seconds);
-            let exceeds_limit = total_seconds > self.max_latency_seconds;
-            backlog.add_query(seconds, age_seconds, exceeds_limit, own_seconds);
-        }
-        let busy_share = self.busy_seconds.get_rate(now).max(MIN_THROUGHPUT);
-        let throughput = (self.finished_seconds.get_rate(now) / busy_share).max(MIN_THROUGHPUT);
-        let delay_seconds = backlog.predict_latency(throughput);
-        // A heavy query fits only behind little work. In an overload, lighter ones keep overtaking it.
-        let own_delay_seconds = own_seconds / throughput;
-        delay_seconds
+            (service.unwrap_or_default().as_secs_f64() - entry.served_seconds)
+                .clamp(min_seconds, remaining_seconds)
+        };
+        let backlog_seconds: f64 = self.entries.values().map(estimate_delay).sum();
+        ESTIMATE_SAFETY_FACTOR * backlog_seconds
             + match self.is_overloaded(now) {
-                true => 2.0 * own_delay_seconds + own_yield_seconds,
-                false => own_delay_seconds.min(delay_seconds),
+                true => CONTENTION_FACTOR * own_seconds + self.compute_own_yield(own_seconds),
+                false => own_seconds.min(backlog_seconds),
             }
     }
 
@@ -468,7 +497,7 @@ impl QueryQueue {
 
     /// Shares take turns, and so do the analysts of a team. One with under half of its part of the work
     /// does not wait for another's queue.
-    fn is_below_fair_share(&self, user: UserKey) -> bool {
+    pub(super) fn is_below_fair_share(&self, user: UserKey) -> bool {
         let share = user.get_share(self.class);
         let mut share_seconds = BTreeMap::from([(share, 0.0)]);
         let mut member_seconds = BTreeMap::from([(user.id, 0.0)]);

@@ -1,9 +1,10 @@
 use std::time::Duration;
 
+use shoal_core::WorkloadClass::Dashboard;
 use shoal_core::{Membership, QueryId};
 
 use super::*;
-use crate::costs::{CostReport, QUERY_OVERHEAD_BYTES};
+use crate::costs::{CostReport, QUERY_OVERHEAD_BYTES, compute_yield_seconds};
 use crate::message::QueryLabel;
 use crate::testing::{create_context, create_label};
 
@@ -12,6 +13,8 @@ struct TestNode {
     context: Context,
     queues: QueryQueues,
     admitted: Vec<QueryId>,
+    /// Whether its dashboard queries would run on probation.
+    is_refusable: bool,
 }
 
 impl TestNode {
@@ -26,6 +29,7 @@ impl TestNode {
             queues: classes.map(|class| QueryQueue::new(&context, class)),
             context,
             admitted: Vec::new(),
+            is_refusable: false,
         }
     }
 
@@ -34,7 +38,8 @@ impl TestNode {
         let user = Membership::default().derive_user_key(user);
         let request = AdmissionRequest { class, user };
         let work = Work { input_bytes: millis, ..Work::default() };
-        let label = QueryLabel { work, ..create_label(class, 0, user.id) };
+        let yield_seconds = compute_yield_seconds(millis as f64 / 1e3) as f32;
+        let label = QueryLabel { work, yield_seconds, ..create_label(class, 0, user.id) };
         let earlier_count = self.admitted.len();
         while self.is_admitted(&request, work) {
             let id = QueryId(self.admitted.len() as u128);
@@ -46,11 +51,37 @@ impl TestNode {
 
     /// A query that does not fit at once is refused as after its wait.
     fn is_admitted(&mut self, request: &AdmissionRequest, work: Work) -> bool {
-        let Self { context, queues, .. } = self;
-        let mut check_since = |since| check_query(context, queues, request, Some(work), since);
-        check_since(context.now).is_ok_and(|has_room| {
-            has_room || check_since(context.now - Duration::from_secs(3)).is_ok()
-        })
+        let Self { context, queues, is_refusable, .. } = self;
+        let now = context.now;
+        let mut check_since = |since| {
+            let (query_id, request) = (QueryId(u128::MAX), request.clone());
+            let query =
+                WaitingQuery { query_id, request, work, is_refusable: *is_refusable, since };
+            check_query(context, queues, &query)
+        };
+        check_since(now)
+            .is_ok_and(|has_room| has_room || check_since(now - Duration::from_secs(3)).is_ok())
+    }
+
+    /// Starts a query on probation, and then `competitor_count` others that end at once.
+    fn start_probation(&mut self, competitor_count: u128) -> Probation {
+        let Self { context, queues: [queue, _], .. } = self;
+        let probation = Probation::start(context, queue, QueryId(0), Duration::ZERO);
+        for id in (0..=competitor_count).map(QueryId) {
+            queue.add_query(context, id, create_label(Dashboard, 1, 0), context.node_id);
+        }
+        (1..=competitor_count).for_each(|id| queue.finish_query(context, QueryId(id)));
+        probation
+    }
+
+    fn review_after(&mut self, probation: Probation, millis: u64, usage: Usage) -> &str {
+        self.context.now += Duration::from_millis(millis);
+        let label = create_label(Dashboard, 1, 0);
+        match probation.review_query(&mut self.context, &mut self.queues[0], &label, usage) {
+            Verdict::Continue => "continue",
+            Verdict::Accept => "accept",
+            Verdict::Refuse(error) => error.kind.get_sqlstate(),
+        }
     }
 
     fn fill_dashboard_queue(&mut self, millis: u64) -> usize {
@@ -65,16 +96,16 @@ impl TestNode {
 
 #[test]
 fn burst_is_limited_by_its_cost_and_by_the_objective() {
-    assert_eq!([2, 20].map(|millis| TestNode::new().fill_dashboard_queue(millis)), [202, 20]);
+    assert_eq!([2, 20].map(|millis| TestNode::new().fill_dashboard_queue(millis)), [177, 27]);
     let mut node = TestNode::new();
     node.context.options.dashboard_latency_objective = Duration::from_secs(1);
     node.queues[0] = QueryQueue::new(&node.context, WorkloadClass::Dashboard);
-    assert_eq!(node.fill_dashboard_queue(2), 67);
+    assert_eq!(node.fill_dashboard_queue(2), 90);
 }
 
 #[test]
 fn queries_without_cost_are_limited_in_number() {
-    assert_eq!(TestNode::new().fill_dashboard_queue(0), 2048);
+    assert_eq!(TestNode::new().fill_dashboard_queue(0), 192);
 }
 
 #[test]
@@ -95,71 +126,97 @@ fn heavy_panels_do_not_accumulate_beside_other_dashboards() {
 }
 
 #[test]
-fn late_panel_is_admitted_again_once_it_is_rare_or_alone() {
-    let mut node = TestNode::new();
-    let run_light_queries = |node: &mut TestNode| {
-        node.context.now += Duration::from_secs(7);
-        let query_count = node.fill_dashboard_queue(5);
-        node.finish_dashboards_after(1);
-        node.context.now += Duration::from_secs(7);
-        query_count
-    };
-    let run_late_panel = |node: &mut TestNode| {
-        let query_count = node.fill_dashboard_queue(4000);
-        for _ in 0..4 {
-            // A light query of another node ends.
-            node.context.now += Duration::from_secs(1);
-            node.queues[0].finish_query(&node.context, QueryId(u128::MAX));
-        }
-        node.finish_dashboards_after(0);
-        query_count
-    };
-    let counts = [(); 9].map(|()| {
-        assert_eq!(run_light_queries(&mut node), 81);
-        run_late_panel(&mut node)
-    });
-    assert_eq!(counts, [1, 1, 0, 0, 1, 0, 0, 1, 0]);
-
-    node.context.now += Duration::from_secs(60);
-    assert_eq!(run_late_panel(&mut node), 16);
+fn estimates_alone_keep_no_refusable_query_from_starting() {
+    let mut node = TestNode { is_refusable: true, ..TestNode::new() };
+    assert!(node.fill_dashboard_queue(400) > 45);
 }
 
 #[test]
-fn panel_is_not_refused_after_a_pause() {
-    // In a pause of the store, new light queries wait in planning, where no queue sees them.
-    for (has_light_queries, is_light_first) in [(false, false), (true, false), (true, true)] {
+fn heavier_queries_are_the_first_that_a_measured_wait_keeps_from_starting() {
+    let mut node = TestNode { is_refusable: true, ..TestNode::new() };
+    node.fill_dashboard_queue(400);
+    let request = AdmissionRequest { class: Dashboard, user: UserKey::default() };
+    let admitted = [0.5, 1.0, 1.5].map(|wait_seconds| {
+        node.context.loads.local_wait_seconds = wait_seconds;
+        [1, 30, 400]
+            .map(|input_bytes| node.is_admitted(&request, Work { input_bytes, ..Work::default() }))
+    });
+    assert_eq!(admitted, [[true, true, false], [true, false, false], [false; 3]]);
+}
+
+#[test]
+fn few_costly_queries_do_not_get_their_shape_refused() {
+    let mut node = TestNode { is_refusable: true, ..TestNode::new() };
+    let label = QueryLabel { measured_seconds: 2.0, ..create_label(Dashboard, 0, 0) };
+    node.queues[0].add_query(&node.context, QueryId(1000), label, node.context.node_id);
+    node.start_probation(20);
+    let request = AdmissionRequest { class: Dashboard, user: UserKey::default() };
+    let work = Work { shape: 1, input_bytes: 1000, ..Work::default() };
+    let admitted = [(10, 5), (1200, 3), (1200, 10), (10, 1)].map(|(millis, count)| {
+        let report =
+            CostReport { query: (work, Duration::from_millis(millis)), ..Default::default() };
+        (0..count).for_each(|_| node.context.costs.record_report(&report));
+        node.is_admitted(&request, work)
+    });
+    assert_eq!(admitted, [true, true, false, true]);
+}
+
+const ENDLESS: Usage = Usage { used_seconds: 0.1, remaining_seconds: 60.0, is_waiting: false };
+const HEAVY: Usage = Usage { remaining_seconds: 1.5, ..ENDLESS };
+const LIGHT: Usage = Usage { used_seconds: 0.0, remaining_seconds: 0.01, is_waiting: false };
+
+#[test]
+fn panels_of_one_dashboard_are_accepted_however_heavy() {
+    let mut node = TestNode::new();
+    let alone = node.start_probation(0);
+    assert_eq!(node.review_after(alone, 100, ENDLESS), "accept");
+
+    let mut node = TestNode::new();
+    let probation = node.start_probation(12);
+    assert_eq!(node.review_after(probation, 100, ENDLESS), "continue");
+    assert_eq!(node.review_after(probation, 900, ENDLESS), "accept");
+}
+
+#[test]
+fn heavy_query_continues_unless_earlier_ones_or_a_wait_leave_it_no_time() {
+    for (earlier_seconds, wait_seconds, expected) in
+        [(0.0, 0.0, "continue"), (1.5, 0.0, "53000"), (0.0, 1.0, "53000")]
+    {
         let mut node = TestNode::new();
-        node.fill_dashboard_queue(5);
-        node.finish_dashboards_after(1);
-        node.context.now += Duration::from_secs(7);
-        assert!(node.fill_dashboard_queue(700) >= 3);
-        assert!(!has_light_queries || node.fill_dashboard_queue(10) > 0);
-        if is_light_first {
-            node.admitted.reverse();
-        }
-        node.finish_dashboards_after(4);
-        assert!(node.fill_dashboard_queue(700) > 0);
+        let label =
+            QueryLabel { measured_seconds: earlier_seconds, ..create_label(Dashboard, 0, 0) };
+        node.queues[0].add_query(&node.context, QueryId(1000), label, node.context.node_id);
+        node.queues[0].record_refusal(&node.context, None);
+        node.context.loads.local_wait_seconds = wait_seconds;
+        let probation = node.start_probation(20);
+        assert_eq!(node.review_after(probation, 100, HEAVY), expected);
+        assert_eq!(node.review_after(probation, 0, LIGHT), "continue");
     }
 }
 
 #[test]
-fn queue_follows_the_throughput_of_the_estimates() {
+fn panel_that_cannot_meet_the_objective_is_accepted_once_in_250_queries() {
     let mut node = TestNode::new();
-    let mut fill_after = |seconds: f64| {
-        let elapsed = Duration::from_secs_f64(seconds);
-        for id in std::mem::take(&mut node.admitted) {
-            node.context.now += elapsed;
-            node.queues[0].record_occupancy(node.context.now, 1.0, elapsed);
-            node.queues[0].finish_query(&node.context, id);
-        }
-        node.fill_dashboard_queue(20)
-    };
-    // The queries take a tenth of their estimates, then all of them, then five times as long.
-    let [_, overestimated, exact, underestimated] = [0.0, 0.002, 0.02, 0.1].map(&mut fill_after);
-    assert!(
-        overestimated > exact && (45..70).contains(&exact) && underestimated < 25,
-        "{overestimated} {exact} {underestimated}"
-    );
+    let verdicts = [(); 5].map(|()| {
+        let probation = node.start_probation(100);
+        let is_accepted = node.review_after(probation, 100, ENDLESS) == "accept";
+        node.context.now += Duration::from_secs(if is_accepted { 4 } else { 0 });
+        node.queues[0].finish_query(&node.context, QueryId(0));
+        node.context.now += Duration::from_secs(2);
+        is_accepted
+    });
+    assert_eq!(verdicts, [true, false, false, true, false]);
+}
+
+#[test]
+fn overdue_query_is_refused_only_if_it_has_waited_for_others() {
+    for (busy_share, expected) in [(1.0, "53000"), (0.2, "accept")] {
+        let mut node = TestNode::new();
+        node.context.loads.local_busy_share = busy_share;
+        let probation = node.start_probation(50);
+        assert_eq!(node.review_after(probation, 2600, LIGHT), "continue");
+        assert_eq!(node.review_after(probation, 200, LIGHT), expected);
+    }
 }
 
 #[test]
@@ -170,8 +227,8 @@ fn query_waits_until_it_fits_or_would_be_late() {
             AdmissionRequest { class: WorkloadClass::Dashboard, user: UserKey::default() };
         let (id, work) = (QueryId(1000), Work { input_bytes: 20, ..Work::default() });
         node.fill_dashboard_queue(20);
-        let TestNode { context, queues, admitted } = &mut node;
-        assert!(request_admission(context, queues, id, request, work).is_pending());
+        let TestNode { context, queues, admitted, .. } = &mut node;
+        assert!(request_admission(context, queues, id, request, work, false).is_pending());
         let started_at = context.now;
         while let Some(due) = queues[0].waiting.poll_timeout() {
             context.now = due;
@@ -183,22 +240,10 @@ fn query_waits_until_it_fits_or_would_be_late() {
         let Some(Action::EndAdmissionWait(_, result)) = context.actions.pop_back() else {
             panic!("expected Action::EndAdmissionWait")
         };
-        assert_eq!((result.is_ok(), queues[0].has_query(id)), (has_room, has_room));
+        assert_eq!((result.is_ok(), queues[0].find_arrival(id).is_some()), (has_room, has_room));
         let expected_millis = if has_room { 500..600 } else { 1400..2000 };
         assert!(expected_millis.contains(&(context.now - started_at).as_millis()));
     }
-}
-
-#[test]
-fn stalled_queries_cause_no_refusal_while_the_threads_are_idle() {
-    let counts = [1.0, 0.5].map(|busy_share| {
-        let mut node = TestNode::new();
-        node.fill_dashboard_queue(20);
-        node.context.now += Duration::from_secs(1);
-        node.context.loads.local_busy_share = busy_share;
-        node.fill_dashboard_queue(20)
-    });
-    assert!(counts[0] == 0 && counts[1] > 30, "{counts:?}");
 }
 
 #[test]
@@ -207,7 +252,8 @@ fn lasting_overload_is_answered_without_a_wait() {
     (0..300).for_each(|_| _ = node.fill_dashboard_queue(20));
     let request = AdmissionRequest { class: WorkloadClass::Dashboard, user: UserKey::default() };
     let work = Work { input_bytes: 20, ..Work::default() };
-    let result = request_admission(&node.context, &mut node.queues, QueryId(1000), request, work);
+    let result =
+        request_admission(&mut node.context, &mut node.queues, QueryId(1000), request, work, false);
     assert!(matches!(result, Poll::Ready(Err(_))));
 }
 
@@ -244,26 +290,6 @@ fn analysts_whose_queries_seem_free_leave_room_for_others() {
     let mut node = TestNode::new();
     let counts = ["maria", "omar", "wei"].map(|it| node.fill_queue(WorkloadClass::Analyst, it, 0));
     assert_eq!(counts, [512, 384, 288]);
-}
-
-#[test]
-fn heavy_shape_gets_a_turn_in_a_queue_that_light_ones_keep_full() {
-    let mut node = TestNode::new();
-    let work = Work { shape: 1, input_bytes: 400, ..Work::default() };
-    let report = CostReport { query: (work, Duration::from_millis(400)), ..Default::default() };
-    (0..100).for_each(|_| node.context.costs.record_report(&report));
-    node.fill_dashboard_queue(20);
-    let TestNode { context, queues, .. } = &mut node;
-    queues[0].finish_query(context, QueryId(0));
-
-    let request = AdmissionRequest { class: WorkloadClass::Dashboard, user: UserKey::default() };
-    assert!(node.is_admitted(&request, work));
-    let TestNode { context, queues, .. } = &mut node;
-    let label = QueryLabel { work, ..create_label(request.class, 0, 0) };
-    queues[0].add_query(context, QueryId(0), label, context.node_id);
-    queues[0].finish_query(context, QueryId(0));
-    node.fill_dashboard_queue(20);
-    assert!(!node.is_admitted(&request, work));
 }
 
 #[test]

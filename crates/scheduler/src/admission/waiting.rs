@@ -1,7 +1,7 @@
 //! The dashboard queries that wait for admission at this node.
 //!
-//! An admitted query is never shed, so few are admitted beyond what the threads can use. The others
-//! wait here, where they can still be refused if the admitted ones prove costlier than estimated.
+//! While the threads are behind, a query that started would only add its messages, and might be
+//! refused when it has used some of them. So it waits here, which outlasts a burst or a short stall.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -25,6 +25,8 @@ pub(super) struct WaitingQuery {
     pub(super) query_id: QueryId,
     pub(super) request: AdmissionRequest,
     pub(super) work: Work,
+    /// Whether it would start on [probation](super::probation).
+    pub(super) is_refusable: bool,
     pub(super) since: Instant,
 }
 

@@ -90,6 +90,7 @@ impl Dispatcher {
     fn grant_lease(&mut self, context: &mut Context, worker: NodeId, batch: Batch) -> GrantedLease {
         let (index, tasks) = (batch.stage, batch.tasks.clone());
         let attempt_id = self.table.grant_lease(context, worker, batch);
+        self.has_started_result |= self.table.find_result_stage() == Some(index);
         let stage = &self.table.get_graph().stages[index];
         let descriptors = match &stage.tasks {
             Tasks::Scan(all) => {

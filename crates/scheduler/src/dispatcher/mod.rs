@@ -23,6 +23,7 @@ pub(crate) use self::crashes::{
 };
 use self::holders::Holders;
 use self::reports::FailureCounts;
+use crate::admission::Usage;
 use crate::context::Context;
 use crate::costs::{CostReport, compute_yield_seconds};
 use crate::lease_table::{Checkpoint, LeaseTable};
@@ -40,6 +41,8 @@ const INLINE_BUDGET_BYTES: u64 = 8 << 20;
 const IDLE_OFFERS_PER_QUEUE: usize = 3;
 /// A query that would occupy its whole group for this long is announced to all of the group.
 const MIN_ANNOUNCED_SECONDS: f64 = 0.003;
+/// The same for the measured cost of a query that is running.
+const MIN_MEASURED_SECONDS: f32 = 0.2;
 /// What a query costs outside the compute threads: planning, messages and transfers.
 const QUERY_OVERHEAD: Duration = Duration::from_millis(5);
 const OUTPUT_OVERHEAD: Duration = Duration::from_micros(500);
@@ -63,6 +66,7 @@ pub(crate) struct Dispatcher {
     failure: Option<Error>,
     warm_up_requesters: BTreeSet<NodeId>,
     inline_budget_bytes: u64,
+    has_started_result: bool,
     progressed_at: Instant,
     /// `None` once the dispatcher is closed.
     next_tick_at: Option<Instant>,
@@ -85,6 +89,7 @@ impl Dispatcher {
             failure: None,
             warm_up_requesters: BTreeSet::new(),
             inline_budget_bytes: INLINE_BUDGET_BYTES,
+            has_started_result: false,
             progressed_at: context.now,
             next_tick_at: Some(context.now + MIN_TICK_INTERVAL),
         }
@@ -115,16 +120,47 @@ impl Dispatcher {
         let group = context.peers.get_eligible(self.policy.group);
         let group_seconds =
             context.costs.estimate_query_seconds(self.label.work) / count_threads(group) as f64;
+        let yield_seconds = compute_yield_seconds(group_seconds);
         let position = &mut self.label.priority.accepted_at_micros;
-        *position = position.saturating_add((1e6 * compute_yield_seconds(group_seconds)) as u64);
+        *position = position.saturating_add((1e6 * yield_seconds) as u64);
+        self.label.yield_seconds = yield_seconds as f32;
         let announced = if group_seconds >= MIN_ANNOUNCED_SECONDS { group } else { &[] };
         self.add_workers(context, announced.iter().map(|peer| peer.id).chain([context.node_id]));
+        self.policy.is_sampling = context.costs.may_be_heavy(context.now, self.label.work);
         self.policy.update_eligibility(context);
         let receivers = self.policy.place_tasks(context, &self.table);
         self.offer_tasks(context, &receivers);
         for &worker in self.workers.difference(&receivers) {
             context.send(worker, self.query_id, ToWorker::Retain(self.create_label(worker)));
         }
+    }
+
+    /// Returns what the query has used and will need. Each doubling of that is announced to its group.
+    pub(crate) fn measure_usage(&mut self, context: &mut Context) -> Usage {
+        let group = context.peers.get_eligible(self.policy.group);
+        let used_time = self.policy.list_stage_totals().into_iter().map(|(_, time)| time).sum();
+        let [used_seconds, remaining_seconds] =
+            [used_time, self.policy.extrapolate_remaining_time(&self.table)]
+                .map(|time: Duration| time.as_secs_f64() / count_threads(group) as f64);
+        let total_seconds = (used_seconds + remaining_seconds) as f32;
+        if total_seconds > MIN_MEASURED_SECONDS {
+            let earlier_seconds =
+                std::mem::replace(&mut self.label.measured_seconds, total_seconds);
+            if total_seconds > 2.0 * earlier_seconds {
+                self.add_workers(context, group.iter().map(|peer| peer.id));
+                for &worker in &self.workers {
+                    let label = self.create_label(worker);
+                    context.send(worker, self.query_id, ToWorker::Retain(label));
+                }
+            }
+        }
+        let is_waiting = self.table.list_leases().next().is_none();
+        Usage { used_seconds, remaining_seconds, is_waiting }
+    }
+
+    /// Returns whether a task of the last stage has been leased, which may have written a result file.
+    pub(crate) fn has_started_result(&self) -> bool {
+        self.has_started_result
     }
 
     pub(crate) fn get_table(&self) -> &LeaseTable {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shoal_core::{Stage, Tasks};
+use shoal_core::{OutputSummary, Stage, Tasks};
 
 use crate::costs::{CostModel, Work, measure_task};
 use crate::window::{SlidingWindow, find_median, find_percentile};
@@ -30,6 +30,12 @@ pub(super) struct Estimator {
     deviation: Duration,
     finished_work: Work,
     compute_time: Duration,
+    /// The cost of all tasks of a scan.
+    scan_cost: Option<u64>,
+    finished_cost: u64,
+    output_bytes: u64,
+    /// Whether the stage ends once it has enough rows.
+    has_row_limit: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -59,6 +65,10 @@ impl Estimator {
             deviation: Duration::ZERO,
             finished_work: Work { input_bytes: 0, ..work },
             compute_time: Duration::ZERO,
+            scan_cost: is_scan.then_some(input_bytes),
+            finished_cost: 0,
+            output_bytes: 0,
+            has_row_limit: false,
         }
     }
 
@@ -79,6 +89,23 @@ impl Estimator {
             find_percentile(self.samples.iter().map(measure_delay), percent).unwrap_or_default()
         });
         (self.delay, self.deviation) = (typical, long - typical);
+    }
+
+    pub(super) fn record_output(&mut self, cost: u64, summary: &OutputSummary) {
+        self.finished_cost += cost;
+        self.output_bytes += summary.bucket_bytes.iter().sum::<u64>();
+        self.has_row_limit |= summary.row_limit.is_some();
+    }
+
+    /// Returns the cost of all tasks, given the bytes of the stage's inputs, and the bytes of its output.
+    /// Both are zero where the query's own batches show nothing yet.
+    pub(super) fn extrapolate_sizes(&self, input_bytes: u64) -> (u64, u64) {
+        if self.has_row_limit || self.is_scan && self.finished_cost == 0 {
+            return (0, self.output_bytes);
+        }
+        let cost = self.scan_cost.unwrap_or(input_bytes);
+        let factor = (cost as f64 / self.finished_cost.max(1) as f64).max(1.0);
+        (cost, (factor * self.output_bytes as f64) as u64)
     }
 
     pub(super) fn is_calibrated(&self) -> bool {

@@ -18,7 +18,8 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use shoal_core::{
-    AttemptKind, NodeId, OutputSummary, QueryGraph, TaskIndex, TestSwitch, WorkloadClass,
+    AttemptKind, NodeId, OutputSummary, QueryGraph, StageIndex, TaskIndex, TestSwitch,
+    WorkloadClass,
 };
 
 use self::estimator::Estimator;
@@ -39,6 +40,8 @@ const MIN_BATCH_TIME: Duration = Duration::from_millis(5);
 /// A batch is the unit that a loss or a copy repeats, so it is short where latency matters.
 const MAX_DASHBOARD_BATCH_TIME: Duration = Duration::from_millis(60);
 const MAX_ANALYST_BATCH_TIME: Duration = Duration::from_millis(100);
+/// See [`Policy::is_sampling`].
+const SAMPLE_BATCH_DIVISOR: u64 = 8;
 /// Bounds a batch of tiny files, whose cost is mostly requests.
 const MAX_BATCH_TASKS: usize = 1024;
 /// Tasks are kept off at most one cold node in this many, or the others would be overloaded.
@@ -60,6 +63,8 @@ pub(crate) struct Policy {
     out_of_group_workers: BTreeSet<NodeId>,
     /// Whether this is a dashboard, and nearly all nodes of its group have warm caches.
     is_group_warm: bool,
+    /// Whether each scan begins with small batches, so that a heavy query is refused after little work.
+    pub(crate) is_sampling: bool,
 }
 
 struct StagePolicy {
@@ -105,7 +110,11 @@ impl Policy {
         let mut group = placement::choose_group(context, graph, class);
         group.is_for_writes = is_write;
         let is_balanced = context.options.is_enabled(Mechanism::Balancing);
-        let compared = if is_balanced { context.peers.get_eligible(group) } else { &[] };
+        let compared = match context.peers.find_small_zone(group) {
+            _ if !is_balanced => &[],
+            Some(_) => context.peers.get_eligible(Group::cover_pool(class)),
+            None => context.peers.get_eligible(group),
+        };
         Self {
             class,
             group,
@@ -116,6 +125,7 @@ impl Policy {
             late_workers: BTreeSet::new(),
             out_of_group_workers: BTreeSet::new(),
             is_group_warm: false,
+            is_sampling: false,
         }
     }
 
@@ -168,6 +178,29 @@ impl Policy {
         self.stages.iter().filter_map(|stage| stage.estimator.get_totals()).collect()
     }
 
+    /// Returns the compute time of the tasks that have no lease, as far as the finished ones show it.
+    /// What a scan outputs shows the selectivity of its literals before its consumer starts.
+    pub(crate) fn extrapolate_remaining_time(&self, table: &LeaseTable) -> Duration {
+        let graph = table.get_graph();
+        let root = table.find_result_stage().unwrap_or(graph.stages.len() - 1);
+        let is_in_plan = graph.mark_plan_stages(root as StageIndex);
+        let (mut output_bytes, mut remaining_time) = (Vec::<u64>::new(), Duration::ZERO);
+        for (index, StagePolicy { estimator, queues, .. }) in self.stages.iter().enumerate() {
+            let inputs = graph.stages[index].list_data_inputs();
+            let input_bytes = inputs.map(|input| output_bytes[input.stage as usize]).sum();
+            let (mut cost, size_bytes) = estimator.extrapolate_sizes(input_bytes);
+            output_bytes.push(size_bytes);
+            let state = &table.get_stages()[index];
+            if state.is_runnable() {
+                cost = cost.min(queues.list_queues().map(|(_, queue)| queue.cost).sum());
+            }
+            if is_in_plan[index] && !state.is_complete() {
+                remaining_time += estimator.estimate_compute_time(cost);
+            }
+        }
+        remaining_time
+    }
+
     pub(crate) fn get_max_batch_time(&self) -> Duration {
         match self.class {
             WorkloadClass::Dashboard => MAX_DASHBOARD_BATCH_TIME,
@@ -199,7 +232,7 @@ impl Policy {
         &mut self,
         context: &mut Context,
         lease: &Lease,
-        &OutputSummary { compute_time, reads, .. }: &OutputSummary,
+        summary @ &OutputSummary { compute_time, reads, .. }: &OutputSummary,
     ) {
         let Batch { stage, tasks, cost, kind, .. } = &lease.batch;
         if reads.store_bytes > 0 {
@@ -210,6 +243,7 @@ impl Policy {
         }
         let StagePolicy { queues, estimator, deposits, .. } = &mut self.stages[*stage];
         estimator.record_batch(*cost, compute_time, context.now - lease.granted_at);
+        estimator.record_output(*cost, summary);
         context.repeat_budget.add_credit(compute_time);
         let has_overlap = |(copied, _): &mut (Vec<TaskIndex>, Duration)| {
             copied.iter().any(|task| tasks.binary_search(task).is_ok())
@@ -261,13 +295,16 @@ impl Policy {
         claimant: Claimant,
     ) -> Vec<TaskIndex> {
         let max_time = self.get_max_batch_time();
-        let StagePolicy { queues, estimator, .. } = &self.stages[index];
+        let StagePolicy { queues, estimator, replicas, .. } = &self.stages[index];
         let peak_cost = queues.get_queue(claimant.id).map_or(0, |queue| queue.peak_cost);
         // Equal batches, as many for each thread, end together.
         let thread_cost = peak_cost.div_ceil(context.peers.get_thread_count(claimant.id).into());
         let round_count = thread_cost.div_ceil(estimator.estimate_cost(max_time)).max(1);
-        let cost_limit =
+        let mut cost_limit =
             thread_cost.div_ceil(round_count).max(estimator.estimate_cost(MIN_BATCH_TIME));
+        if self.is_sampling && replicas.is_some() && estimator.get_totals().is_none() {
+            cost_limit = cost_limit.div_ceil(SAMPLE_BATCH_DIVISOR);
+        }
 
         let (mut tasks, mut cost, mut cold_cost) = (Vec::new(), 0, 0);
         while let stage = &mut self.stages[index]

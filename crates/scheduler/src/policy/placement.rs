@@ -169,8 +169,7 @@ impl Policy {
     ) {
         let stage = &self.stages[index];
         let Some(replicas) = &stage.replicas else { return };
-        // Another zone takes only the tasks that turn out to be late.
-        if !context.options.is_enabled(Mechanism::Balancing) || self.has_remote_replicas {
+        if !context.options.is_enabled(Mechanism::Balancing) {
             return;
         }
         let mut loads = BTreeMap::<_, u64>::new();
@@ -197,7 +196,11 @@ impl Policy {
             let lead = from_backlog - to_backlog;
             let gain = estimate_finish(from, from_load) - estimate_finish(to, to_load) + lead
                 - lead.clamp(-tolerance, tolerance);
-            if gain > MIN_BATCH_TIME.as_secs_f64() {
+            // Traffic between zones is charged for, so an uneven scan alone causes none.
+            let has_cause = !self.has_remote_replicas
+                || lead > tolerance
+                || self.slowdowns.get_factor(from) > self.slowdowns.get_factor(to);
+            if has_cause && gain > MIN_BATCH_TIME.as_secs_f64() {
                 loads.extend([(from, from_load - cost), (to, to_load)]);
                 *target = (to, false);
             }

@@ -54,6 +54,7 @@ pub(crate) struct Worker {
 
 struct QueryState {
     fragments: BTreeMap<StageIndex, Bytes>,
+    arrived_at: Instant,
     retained_until: Instant,
     label: QueryLabel,
     /// The total of its finished attempts on this node.
@@ -69,6 +70,8 @@ struct OfferKey {
 
 struct OpenOffer {
     offer: Offer,
+    /// Since when the query has had tasks for this node without a break.
+    opened_at: Instant,
     /// As of the last change of the service of the query or its user.
     rank: Rank,
     pending_claim: Option<PendingClaim>,
@@ -129,8 +132,7 @@ impl Worker {
                 self.retain_query(context, query_id, label, driver);
                 let key = OfferKey { priority: label.priority, query_id, driver };
                 let pending_claim = self.offers.get(&key).and_then(|open| open.pending_claim);
-                let rank = self.compute_rank(query_id);
-                self.offers.insert(key, OpenOffer { offer, rank, pending_claim });
+                self.open_offer(context.now, key, offer, pending_claim);
                 if offer.kind == OfferKind::Preferred {
                     self.unanswered_offers.push(key);
                 }
@@ -159,7 +161,8 @@ impl Worker {
     ) {
         let (retained_until, class) = (context.now + RETENTION_PERIOD, label.priority.class);
         let (fragments, compute_time) = Default::default();
-        let state = QueryState { fragments, retained_until, label, compute_time };
+        let state =
+            QueryState { fragments, arrived_at: context.now, retained_until, label, compute_time };
         self.next_expiry_at.get_or_insert(retained_until);
         let state = self.queries.entry(query_id).or_insert(state);
         (state.retained_until, state.label) = (retained_until, label);
@@ -173,6 +176,19 @@ impl Worker {
         }
     }
 
+    fn open_offer(
+        &mut self,
+        now: Instant,
+        key: OfferKey,
+        offer: Offer,
+        pending_claim: Option<PendingClaim>,
+    ) {
+        let earlier = self.offers.get(&key).filter(|open| open.offer.kind == offer.kind);
+        let opened_at = earlier.map_or(now, |open| open.opened_at);
+        let rank = self.compute_rank(key.query_id);
+        self.offers.insert(key, OpenOffer { offer, opened_at, rank, pending_claim });
+    }
+
     fn handle_grant(
         &mut self,
         context: &mut Context,
@@ -183,11 +199,10 @@ impl Worker {
         let Some(query) = self.queries.get_mut(&query_id) else { return };
         query.fragments.extend(grant.fragments);
         let key = OfferKey { priority: query.label.priority, query_id, driver };
-        let rank = self.compute_rank(query_id);
         match grant.next_offer {
-            Some(offer) => self.offers.insert(key, OpenOffer { offer, rank, pending_claim: None }),
-            None => self.offers.remove(&key),
-        };
+            Some(offer) => self.open_offer(context.now, key, offer, None),
+            None => drop(self.offers.remove(&key)),
+        }
         for lease in grant.leases {
             self.start_attempt(context, key, lease);
         }
@@ -380,6 +395,7 @@ impl Worker {
         }
         let mut occupancy = self.measure_occupancy(context);
         self.publish_backlogs(context, &occupancy);
+        context.loads.local_wait_seconds = self.measure_wait(context.now);
         if self.offers.values().any(|open| open.pending_claim.is_none()) {
             for class in [WorkloadClass::Dashboard, WorkloadClass::Analyst] {
                 for kind in [OfferKind::Preferred, OfferKind::IfIdle] {
@@ -402,6 +418,24 @@ impl Worker {
             preceding.map(|(_, time)| time.as_secs_f32()).sum::<f32>()
                 / self.thread_count.max(1) as f32
         });
+    }
+
+    /// Returns the longest time for which a dashboard's tasks have been unclaimed, beyond the time for
+    /// which it lets lighter queries overtake it. A query that has a batch here may wait only for itself.
+    fn measure_wait(&self, now: Instant) -> f32 {
+        let is_waiting = |open: &&OpenOffer| {
+            (open.rank.class, open.offer.kind) == (WorkloadClass::Dashboard, OfferKind::Preferred)
+                && open.pending_claim.is_none()
+                && self.attempts.values().all(|it| it.query_id != open.rank.query_id)
+        };
+        let measure_offer = |open: &OpenOffer| {
+            let QueryState { arrived_at, label, .. } = &self.queries[&open.rank.query_id];
+            let penalty = open.rank.query_rank.saturating_sub(label.priority.accepted_at_micros);
+            let lead_seconds = label.yield_seconds + Duration::from_micros(penalty).as_secs_f32();
+            ((now - *arrived_at).as_secs_f32() - lead_seconds)
+                .min((now - open.opened_at).as_secs_f32())
+        };
+        self.offers.values().filter(is_waiting).map(measure_offer).fold(0.0, f32::max)
     }
 
     fn send_claims(

@@ -3,6 +3,8 @@
 //! The scheduler and the ledger protocol are the production code. Each node has compute threads, a
 //! control thread, a cache and a link of limited bandwidth. Tasks have sizes, but no rows.
 
+#[cfg(test)]
+mod admission_tests;
 mod execution;
 #[cfg(test)]
 mod known_bugs;

@@ -1,0 +1,38 @@
+"""Dashboard queries whose cost no estimate foresees. The simulator covers their latency."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from support.local_nodes import LocalNodes, call_api
+from support.nodes import get_metric
+
+#: Only its literal decides its cost, which arises before its last stage.
+PANEL_QUERY = """SELECT count(*) FROM db.t
+    WHERE id < (SELECT sum(n % 7) FROM generate_series(1, {}) series (n))"""
+ACCEPT_METRIC = r'shoal_ledger_writes_total\{record="accept"\}'
+SETTINGS = {"shoal.workload_class": "dashboard"}
+
+
+def test_burst_that_proves_heavy_is_refused_without_a_record(binary_directory, tmp_path):
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        nodes.write_table("db.t", {"id": range(10)}, file_count=4)
+        node = nodes.start_node("--threads=1")
+
+        def submit_panel(row_count: int):
+            sql = PANEL_QUERY.format(row_count)
+            return call_api(node, "/v1/queries", sql=sql, settings=SETTINGS)
+
+        assert {submit_panel(count).status_code for count in range(10**6, 10**6 + 30)} == {202}
+        earlier_accept_count = get_metric(node, ACCEPT_METRIC)
+        with ThreadPoolExecutor(28) as pool:
+            # Each query has an identical one, which waits for its admission.
+            responses = list(pool.map(submit_panel, [10**12 + it // 2 for it in range(28)]))
+
+        accepted_ids = {it.json()["query_id"] for it in responses if it.status_code == 202}
+        refused_count = sum(it.status_code == 429 for it in responses)
+        assert refused_count > 0 and refused_count + len(accepted_ids) == 28
+        assert (
+            get_metric(node, r'shoal_queries_refused_total\{class="dashboard"\}') == refused_count
+        )
+        assert get_metric(node, ACCEPT_METRIC) == earlier_accept_count + len(accepted_ids)
+        states = {call_api(node, f"/v1/queries/{it}").json()["state"] for it in accepted_ids}
+        assert states <= {"running"}
