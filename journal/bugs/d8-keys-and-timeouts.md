@@ -12,8 +12,9 @@
 | A lost reply to Hive's `lock` blocked the table | The lock's ID was unknown | The lock is found by its `agentInfo`, and released |
 | A read-only PostgreSQL catalog gave `40003` | `25006` counted as transient | It is a refusal |
 
-**Rejected.** A longer limit for the lateness of a write's manifest: collection may delete a manifest after one retention, and a paused node could then store another outcome.
+**Rejected.** A deadline by the store's clock alone, which failed writes after a suspend. A longer limit for the lateness of a write's manifest: collection may delete a manifest after one retention, and a paused node could then store another outcome.
 
 **Tests.** `writes/test_ledger_copies.py`, `writes/test_commit_races.py`, `writes/test_hive_commits.py`.
 
-**The simulator** now repeats requests, has writes of another ledger and second plans of a query, and counts the requests against their steps.
+**The simulator** now repeats requests, has writes of another ledger and second plans of a query, and counts the requests against their steps. Seeds 0 to 299 and 1,500 to 9,999 passed.
+It catches K117's two planted bugs, D1 and D2 within six seeds each. "An unknown outcome deletes the files" now takes 2,103 seeds, because the read of the table mostly prevents the loss.

@@ -291,18 +291,13 @@ pub async fn delete_unused_files(
     Ok(())
 }
 
-/// Returns the time after which a manifest would be too late to store the write's outcome.
-fn find_expiry(header: &QueryHeader) -> StoreTime {
-    header.accepted_at + header.retention.unwrap_or(Duration::MAX)
-}
-
-/// Abandons `call` at [`find_expiry`] of `header`.
+/// Abandons `call` once a manifest would be too late to store the outcome of the write of `header`.
 async fn apply_expiry<T>(
     ledger: &Ledger,
     header: &QueryHeader,
     call: impl Future<Output = Result<T>>,
 ) -> Result<T> {
-    let timeout = find_expiry(header).measure_since(ledger.get_store_time());
+    let timeout = ledger.measure_remaining_time(header);
     let timeout = timeout.clamp(MIN_CALL_TIMEOUT, COMMIT_TIMEOUT);
     match select(pin!(call), pin!(ledger.sleep(timeout))).await {
         Either::Left((result, _)) => result,
@@ -377,7 +372,8 @@ async fn finish_write<E: CommitEnvironment>(
         history,
         plan: *plan,
         files: decode_files(&files)?,
-        deadline: find_expiry(header).min(started_at + COMMIT_TIMEOUT),
+        deadline: (ledger.get_store_time() + ledger.measure_remaining_time(header))
+            .min(started_at + COMMIT_TIMEOUT),
         progress: (ledger.get_uptime(), 0),
         last_error: None,
         refused_request: None,

@@ -57,6 +57,15 @@ impl Ledger {
         }
     }
 
+    /// Returns the time in which the query of `header` must get its manifest. It is the longer one by
+    /// the store's clock and by the wall clock, so that a step of either does not shorten it.
+    pub fn measure_remaining_time(&self, header: &QueryHeader) -> Duration {
+        let wall_start = Duration::from_micros(header.priority.accepted_at_micros);
+        let wall_age = self.store.get_wall_time().saturating_sub(wall_start);
+        let age = self.measure_elapsed(header.accepted_at).min(wall_age);
+        header.get_retention().unwrap_or(Duration::MAX).saturating_sub(age)
+    }
+
     /// Returns whether `period` has passed by the store's clock and also by the nodes' wall clocks,
     /// so that an error of either only delays the expiry.
     pub(crate) fn has_outlived(

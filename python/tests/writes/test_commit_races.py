@@ -79,9 +79,10 @@ def test_manifests_of_an_overtaken_commit_are_deleted(cluster, connection, table
 
 
 def test_commit_without_a_reply_is_repeated(cluster, connection, table):
-    has_ended = threading.Event()
-    intercept_commit(cluster, lambda _: has_ended.wait(60) and (500, {}, b""))
+    has_ended, wait_results = threading.Event(), []
+    intercept_commit(cluster, lambda _: wait_results.append(has_ended.wait(50)))
     connection.execute(f"INSERT INTO db.{table} VALUES (2)")
+    assert wait_results == []
     has_ended.set()
     assert list_ids(cluster, table) == [1, 2]
 

@@ -167,8 +167,7 @@ def test_drain_waits_for_a_commit(cluster):
         os.kill(node["pid"], signal.SIGTERM)
         wait_until(lambda: any(cluster.ledger.glob(f"progress/{query_id}/*.epoch")))
         time.sleep(4)
-    # The peer cannot commit.
-    wait_until(lambda: any(cluster.ledger.glob(f"results/*/{query_id}.step-2")))
+        assert os.waitid(os.P_PID, node["pid"], os.WEXITED | os.WNOHANG | os.WNOWAIT) is None
     assert cancel_query(peer, query_id)["state"] == "succeeded"
     assert list_ids(cluster) == [1]
 
@@ -182,7 +181,7 @@ def test_node_with_writes_does_not_start_below_an_empty_mount_point(cluster):
     assert list(cluster.ledger.iterdir()) == []
 
 
-@pytest.mark.parametrize("writer_classes", ["dashboard,analyst"])
+@pytest.mark.parametrize("writer_classes", ["dashboard,analyst", "dashboard"])
 def test_read_only_nodes_send_no_write_to_the_lake(cluster, stand_in, writer_classes):
     methods = set()
     with run_proxy(stand_in) as reader_proxy:
