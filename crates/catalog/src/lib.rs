@@ -45,6 +45,7 @@ pub use backend::{ObjectKind, is_valid_name};
 pub use catalog::{Catalog, CatalogObject, FailureReporter, TableVersions};
 pub use commit::{
     CatalogChange, CommitError, CommitResult, Committer, StoredObject, find_equal_item, find_item,
+    is_shadowed_partition_field,
 };
 pub use iceberg::MetadataTableKind;
 pub use iceberg::{Transform, decompress_avro_blocks, parse_primitive_type};

@@ -82,8 +82,8 @@ pub trait CommitEnvironment: Send + Sync {
     /// Returns whether `namespace` has a table or a view.
     async fn has_objects(&self, namespace: &str) -> Result<bool>;
 
-    /// Tells other engines that `plan` has applied.
-    async fn announce_commit(&self, plan: &WritePlan) -> Result<()>;
+    /// Tells other engines that `plan` has applied. `table` is the one that it has updated, since then.
+    async fn announce_commit(&self, plan: &WritePlan, table: Option<&Self::Object>) -> Result<()>;
 
     /// Returns the request that applies `plan` with `files`, only if the object is still `base`.
     async fn prepare_request(

@@ -86,7 +86,7 @@ impl<E: CommitEnvironment> Commit<'_, E> {
         if can_write && !requests.is_empty() {
             match apply_expiry(ledger, self.header, environment.settle_request(&self.plan)).await {
                 Ok(None) => {}
-                Ok(Some(Ok(()))) => return self.end_with_success(true).await,
+                Ok(Some(Ok(()))) => return self.end_with_success(true, None).await,
                 Ok(Some(Err(error))) => {
                     let pending_count = requests.iter().filter(|it| it.refusal.is_none()).count();
                     return self.handle_error(error, pending_count <= 1, true).await;
@@ -100,7 +100,7 @@ impl<E: CommitEnvironment> Commit<'_, E> {
             Err(error) => return self.handle_error(error, requests.is_empty(), is_late).await,
         };
         if let Observation::Applied = observation {
-            return self.end_with_success(can_write && !requests.is_empty()).await;
+            return self.end_with_success(can_write && !requests.is_empty(), table.as_ref()).await;
         }
         let metadata = table.as_ref().map(|it| E::describe_object(it).1);
         if let Some(((number, request), metadata)) = self.refused_request.take().zip(metadata)
@@ -206,8 +206,15 @@ impl<E: CommitEnvironment> Commit<'_, E> {
             })
     }
 
-    async fn end_with_success(&mut self, should_announce: bool) -> Result<bool> {
-        if should_announce && let Err(error) = self.environment.announce_commit(&self.plan).await {
+    async fn end_with_success(
+        &mut self,
+        should_announce: bool,
+        table: Option<&E::Object>,
+    ) -> Result<bool> {
+        let announcement = self.environment.announce_commit(&self.plan, table);
+        if should_announce
+            && let Err(error) = apply_expiry(self.history.ledger, self.header, announcement).await
+        {
             tracing::warn!(%error, "cannot tell other engines of a commit");
         }
         self.history.append_step(Step::Ended(Ok(()))).await

@@ -244,6 +244,7 @@ impl Node {
             forwarder.clone(),
             control.clone(),
         ));
+        store_access.install_mount_verifier();
         let limiter =
             Arc::new(NodeLimiter { executor: executor.clone(), limits: options.limits.clone() });
         let owners = Arc::new(QueryOwners::new(options.server.users.clone()));

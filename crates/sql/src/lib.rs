@@ -48,6 +48,7 @@ pub use shoal_functions::result_size::set_memory_probe;
 pub use shoal_functions::trino::types::TrinoType;
 pub use shoal_functions::value_set::ValueSet;
 pub use tables::views::binding::ViewBinding;
+pub use tables::views::creation::{CREATION_BINDING_KEY, CreationBinding};
 pub use tables::views::{View, ViewText};
 pub use tables::{Relation, TableName, TableResolver};
 pub use types::Reference;

@@ -21,8 +21,8 @@ use crate::tables::views::{PinnedView, attach_view_name, check_view_limits};
 use crate::tables::{PinnedPolicy, TableSources, resolve_tables};
 use crate::types::Typer;
 use crate::{
-    Query, Relation, Session, TEMPORARY_NAMESPACE, TableName, TableResolver, TemporaryView, View,
-    convert_error,
+    CreationBinding, Query, Relation, Session, TEMPORARY_NAMESPACE, TableName, TableResolver,
+    TemporaryView, View, convert_error,
 };
 
 pub(crate) type TyperFactory<'a> = dyn Fn() -> DataFusionResult<Typer> + Sync + 'a;
@@ -84,8 +84,10 @@ struct Scope {
     namespace: Option<String>,
     /// The catalog of names that have none. `None` is the default catalog.
     catalog: Option<String>,
-    /// A view's name for `catalog`.
-    catalog_name: Option<String>,
+    /// A view's name for a catalog, and that catalog.
+    catalog_alias: Option<(String, Option<String>)>,
+    /// It replaces `namespace` and `search_path`.
+    creation_binding: Option<Arc<CreationBinding>>,
     /// The number of enclosing views.
     depth: usize,
     /// Whether the text is a row policy, or a view that one reads.
@@ -99,7 +101,8 @@ impl Scope {
         dialect: Dialect::Postgres,
         namespace: None,
         catalog: None,
-        catalog_name: None,
+        catalog_alias: None,
+        creation_binding: None,
         depth: 0,
         is_policy: false,
         temporary_view: None,
@@ -108,19 +111,26 @@ impl Scope {
 
 impl Pinner<'_> {
     async fn pin_query(&self, query: &Query, scope: Scope) -> Result<TableSources> {
-        let (mut mentions, tables) = (Vec::new(), self.qualify_temporary_names(query, &scope));
+        let (mut mentions, mut tables) = (Vec::new(), self.qualify_temporary_names(query, &scope));
+        for (index, mention) in query.parsed.tables.iter().enumerate() {
+            if let Some(namespace) =
+                scope.creation_binding.as_ref().and_then(|it| it.find_namespace(mention))
+            {
+                let bound = TableMention { namespace: Some(namespace.clone()), ..mention.clone() };
+                tables.to_mut()[index] = bound;
+            }
+        }
         let mut search_path = match &scope.temporary_view {
             Some(view) => view.search_path.clone(),
             None => self.session.get_search_path(),
         };
         search_path.retain(|it| it != TEMPORARY_NAMESPACE);
         for mention in tables.iter() {
-            let catalog = match &mention.database {
+            let catalog = match (&mention.database, &scope.catalog_alias) {
                 _ if mention.is_saved_relation() => None,
-                Some(name) if mention.database != scope.catalog_name => {
-                    self.session.resolve_catalog(name)?
-                }
-                _ => scope.catalog.as_deref(),
+                (Some(name), Some((alias, catalog))) if name == alias => catalog.as_deref(),
+                (Some(name), _) => self.session.resolve_catalog(name)?,
+                (None, _) => scope.catalog.as_deref(),
             };
             let version = match &mention.version {
                 Some(clause) => query.inspect_tree(|_| self.evaluate_version(clause, &scope)),
@@ -129,7 +139,7 @@ impl Pinner<'_> {
             mentions.push((mention, catalog, version.map_err(convert_error)?));
         }
         let (mut sources, mut views) = (TableSources::default(), Vec::new());
-        sources.catalog_alias = scope.catalog_name.clone().map(|it| (it, scope.catalog.clone()));
+        sources.catalog_alias = scope.catalog_alias.clone();
         for (reference, name, relation) in resolve_tables(
             mentions,
             scope.namespace.as_ref(),
@@ -262,16 +272,25 @@ impl Pinner<'_> {
                 Some(view) => view.catalog.clone(),
                 None => catalog.unwrap_or(own_catalog).map(str::to_owned),
             };
+            let creation_binding = definition.creation_binding.as_ref();
+            let catalog_alias = creation_binding
+                .and_then(|it| it.find_catalog_alias(catalog.as_deref()))
+                .or_else(|| Some((definition.default_catalog.clone()?, catalog.clone())));
             let scope = Scope {
                 temporary_view,
                 dialect: body.dialect,
                 namespace: (!is_temporary).then(|| namespace.to_owned()),
                 catalog,
-                catalog_name: definition.default_catalog.clone(),
+                catalog_alias,
+                creation_binding: creation_binding.cloned(),
                 depth: outer.depth + 1,
                 is_policy: outer.is_policy,
             };
             let mut sources = self.pin_query(&body.query, scope).await?;
+            if let Some(binding) = creation_binding {
+                binding.map_sources((&body.query, body.dialect), &mut sources, self.resolver);
+                return Ok(PinnedView { name, definition, body, sources });
+            }
             let create_binding = Box::pin(self.create_binding(&sources, definition.created_at_ms));
             let binding = match is_temporary {
                 true => Arc::new(create_binding.await?),
@@ -286,7 +305,7 @@ impl Pinner<'_> {
         })
     }
 
-    /// Finds the schemas that `sources` had at `created_at_ms`. Without that time, any of a table's
+    /// For a view without a [`CreationBinding`]. Finds the schemas that `sources` had at `created_at_ms`. Without that time, any of a table's
     /// schemas is a candidate.
     async fn create_binding(
         &self,

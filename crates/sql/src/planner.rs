@@ -22,7 +22,10 @@ use crate::pinning::pin_tables;
 use crate::tables::TableSources;
 use crate::templates::{ParameterizedPlan, TemplateCache};
 use crate::types::{JSONB, Typer, raise_deferred_errors};
-use crate::{Query, Session, TableResolver, convert_error};
+use crate::{
+    CREATION_BINDING_KEY, CreationBinding, Query, Session, TableResolver, WriteAction,
+    convert_error,
+};
 
 /// The type of a parameter that was inferred as `jsonb`. Its value is the text.
 pub const JSONB_PARAMETER_TYPE: DataType = JSONB;
@@ -32,7 +35,8 @@ pub const JSONB_PARAMETER_TYPE: DataType = JSONB;
 pub struct Description {
     /// The declared or inferred type of each parameter. It is text where nothing decides.
     pub parameter_types: Vec<DataType>,
-    /// The result's columns under their client-facing names, which may repeat.
+    /// The result's columns under their client-facing names, which may repeat. For the query of
+    /// `CREATE VIEW`, its metadata has [`CREATION_BINDING_KEY`].
     pub schema: SchemaRef,
     /// Set if an operator did not decide a parameter's type, as in `$1 + $2`, so that `integer` was
     /// assumed. It is the error for a client that would convert 1.5 to that type.
@@ -86,7 +90,17 @@ impl SqlPlanner {
         let create_typer = || Typer::for_types(session, &types);
         let pinning = pin_tables(session, query, &create_typer, tables);
         run_with_limits(session, query, pinning, async |sources| {
-            self.describe_pinned(session, query, &types, &sources).map_err(convert_error)
+            let description = self.describe_pinned(session, query, &types, &sources);
+            let mut description = description.map_err(convert_error)?;
+            if let Some(WriteAction::CreateView { sql, .. }) =
+                query.get_write().map(|it| &it.action)
+            {
+                let schema = Arc::make_mut(&mut description.schema);
+                let binding =
+                    CreationBinding::encode(session, (query, sql), (&sources, tables), schema)?;
+                schema.metadata.insert(CREATION_BINDING_KEY, binding);
+            }
+            Ok(description)
         })
         .await
     }

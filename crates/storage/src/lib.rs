@@ -8,6 +8,7 @@ mod listing;
 mod listing_check;
 mod local_store;
 mod location;
+mod mounts;
 mod numbered_files;
 mod permits;
 mod policy;
@@ -20,8 +21,8 @@ mod writes;
 use std::collections::HashMap;
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -50,6 +51,7 @@ use crate::listing::ListScope;
 pub use crate::local_store::is_hidden_name;
 pub use crate::location::is_valid_url;
 use crate::location::{Location, Provider};
+pub use crate::mounts::MountVerifier;
 pub use crate::policy::{Policy, RequestClass, ServiceProfile};
 pub use crate::renewal::{IssuedSecret, RenewingSecret};
 pub use crate::request::{get_e_tag, get_read_bytes};
@@ -92,6 +94,7 @@ struct Inner {
     vending: Vending,
     /// See [`Storage::watch_failures`].
     last_failed_read: watch::Sender<FailedRead>,
+    mount_verifier: OnceLock<MountVerifier>,
 }
 
 /// A read that another node can repeat with the same credentials.
@@ -153,6 +156,7 @@ impl Storage {
                 buckets: RwLock::default(),
                 vending: Vending::default(),
                 last_failed_read: watch::Sender::default(),
+                mount_verifier: OnceLock::new(),
             }),
         }
     }

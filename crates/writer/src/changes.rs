@@ -73,8 +73,9 @@ impl CommitEnvironment for Writer {
         self.catalog.has_objects(namespace).await
     }
 
-    async fn announce_commit(&self, plan: &WritePlan) -> Result<()> {
-        self.committer.announce_commit(&plan.namespace, &plan.name).await
+    async fn announce_commit(&self, plan: &WritePlan, table: Option<&StoredObject>) -> Result<()> {
+        let metadata = table.map_or(&Value::Null, |it| &it.metadata);
+        self.committer.announce_commit(&plan.namespace, &plan.name, metadata).await
     }
 
     async fn prepare_request(
@@ -97,6 +98,9 @@ impl CommitEnvironment for Writer {
         };
         let layout =
             plan.layout.as_ref().ok_or_else(|| Error::internal("a snapshot needs a layout"))?;
+        self.check_mounts(plan).await?;
+        self.check_local_files(files).await?;
+        self.check_planned_spec(plan, layout, metadata)?;
         let (delete_files, files): (Vec<_>, Vec<_>) =
             files.iter().cloned().partition(|it| it.deleted_url.is_some());
         if let Some(changes) = &layout.row_changes {
@@ -109,7 +113,7 @@ impl CommitEnvironment for Writer {
         let mut snapshot = prepare_snapshot(
             &storage,
             metadata,
-            plan.id as i64,
+            (plan.id as i64, self.get_timestamp_ms()),
             layout,
             &files,
             &delete_files,

@@ -43,7 +43,7 @@ pub(crate) fn check_history(
     Err(report_conflict(plan, "another commit has changed its rows"))
 }
 
-fn report_conflict(plan: &WritePlan, cause: &str) -> Error {
+pub(crate) fn report_conflict(plan: &WritePlan, cause: &str) -> Error {
     Error::new(
         ErrorKind::WriteConflict,
         format!("{} of {} has not committed, because {cause}", plan.command, plan.format_name()),

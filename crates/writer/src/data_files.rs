@@ -3,9 +3,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, UInt32Array};
-use arrow::compute::{filter_record_batch, take_record_batch};
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::array::{Array, AsArray, RecordBatch, UInt32Array};
+use arrow::compute::{filter_record_batch, max, take_record_batch};
+use arrow::datatypes::{DataType, Schema, SchemaRef, Time64MicrosecondType};
 use datafusion::execution::memory_pool::MemoryReservation;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
@@ -14,12 +14,14 @@ use parquet::file::properties::WriterProperties;
 use rustc_hash::FxHashMap;
 use shoal_commit::FileLayout;
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_functions::calendar::MICROS_PER_DAY;
 use shoal_scan::Constant;
 use shoal_storage::Storage;
 use tokio::runtime::Handle;
 use uuid::Uuid;
 
 use crate::columns::create_default_column;
+use crate::page_checksums::add_page_checksums;
 use crate::partitions::{Partitioner, get_constant};
 use crate::report_encoding_error;
 use crate::row_changes::{FILE_PATH_FIELD_ID, RemovedRows, create_delete_batches};
@@ -51,7 +53,36 @@ impl RowShaper {
         batch: &RecordBatch,
         sources: &[Option<usize>],
     ) -> Result<RecordBatch> {
-        shape_columns(batch, sources, &self.schema)
+        let rows = shape_columns(batch, sources, &self.schema)?;
+        let mut columns = self.schema.fields().iter().zip(rows.columns());
+        if let Some((field, _)) = columns.find(|it| has_end_of_day(it.1)) {
+            let message =
+                format!("Iceberg cannot store the time 24:00 in column {:?}", field.name());
+            return Err(Error::new(ErrorKind::DatetimeOverflow, message));
+        }
+        Ok(rows)
+    }
+}
+
+fn has_end_of_day(array: &dyn Array) -> bool {
+    let mut rows = 0..array.len();
+    match array.data_type() {
+        DataType::Time64(_) => {
+            max(array.as_primitive::<Time64MicrosecondType>()) >= Some(MICROS_PER_DAY)
+        }
+        DataType::Struct(_) => array.as_struct().columns().iter().any(|it| has_end_of_day(it)),
+        // The values of a sliced or filtered list include those of other rows.
+        DataType::List(_) => {
+            let lists = array.as_list::<i32>();
+            has_end_of_day(lists.values())
+                && rows.any(|row| lists.is_valid(row) && has_end_of_day(&lists.value(row)))
+        }
+        DataType::Map(..) => {
+            let maps = array.as_map();
+            has_end_of_day(maps.entries())
+                && rows.any(|row| maps.is_valid(row) && has_end_of_day(&maps.value(row)))
+        }
+        _ => false,
     }
 }
 
@@ -236,7 +267,8 @@ impl DataFileWriter {
         OpenFile { mut writer, partition, memory_bytes }: OpenFile,
     ) -> Result<()> {
         let footer = writer.finish().map_err(report_encoding_error)?;
-        let content = std::mem::take(writer.inner_mut());
+        let mut content = std::mem::take(writer.inner_mut());
+        let footer = add_page_checksums(&mut content, footer).map_err(report_encoding_error)?;
         let url = format!("{}/{}.parquet", self.layout.directory_url, Uuid::new_v4().simple());
         self.closed_files.push(DataFile {
             deleted_url: None,

@@ -1,13 +1,14 @@
 //! Writes to a catalog. A write is a query whose last stages write files and commit them.
 //!
-//! - `planning` turns a statement into a plan, which the query's graph carries.
+//! - `planning` turns a statement into a plan, which the query's graph carries. `view_versions` has a view's.
 //!   `staged_targets` keeps that of a transaction on the table that its first statement found.
-//! - `data_files` divides rows by their `partitions` and writes them with `statistics`, as `written_files`.
+//! - `data_files` divides rows by their `partitions` and writes them with `statistics` and `page_checksums`, as `written_files`.
 //!   `row_changes` has the rows that a statement removes, and `conflicts` checks that it still may.
 //! - [`shoal_commit`] commits the winning attempts' files exactly once.
 //!   `changes` gives it each request to the catalog, and `snapshots` and `manifests` the content.
 //!   `removed_files` lists what a replacement removes, and `containers` rewrites other engines' Avro files.
 //!   `drops` guards the catalogs that drop by name alone, and `object_search` finds a renamed object.
+//!   `mounts` and `partition_specs` check that readers will find its files and can bind its specs.
 //! - `temporary` has the tables whose rows are in the ledger instead.
 //! - `operators` connects them to the executor, and `schemas` converts types.
 
@@ -18,8 +19,11 @@ mod containers;
 mod data_files;
 mod drops;
 mod manifests;
+mod mounts;
 mod object_search;
 mod operators;
+mod page_checksums;
+mod partition_specs;
 mod partitions;
 mod planning;
 mod removed_files;
@@ -29,10 +33,13 @@ mod snapshots;
 mod staged_targets;
 mod statistics;
 mod temporary;
+mod view_versions;
 mod written_files;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use chrono::Utc;
 use shoal_catalog::{Catalog, Committer};
 use shoal_commit::{Change, WritePlan};
 use shoal_core::{Error, ErrorKind, Result};
@@ -47,6 +54,9 @@ pub use temporary::{
     InsertionShape, RowSource, SavedRows, SavedTable, apply_temporary_write, define_columns,
     remove_computed_scales,
 };
+
+/// How far a correct clock can be ahead of the estimate of the store's, which counts whole seconds.
+const CLOCK_OFFSET_RANGE_MS: RangeInclusive<i64> = -1000..=2000;
 
 /// One node's part in all writes.
 pub struct Writer {
@@ -89,6 +99,13 @@ impl Writer {
     /// Completes once this node runs no commit. An exit could leave a request unanswered, or a lock.
     pub async fn wait_for_commits(&self) {
         self.running_commits.closed().await;
+    }
+
+    /// Returns the Unix time for metadata: the node's, which is more precise, if the store's confirms it.
+    fn get_timestamp_ms(&self) -> i64 {
+        let store_ms = (self.ledger.get_store_time().0 / 1000) as i64;
+        let node_ms = Utc::now().timestamp_millis();
+        if CLOCK_OFFSET_RANGE_MS.contains(&(node_ms - store_ms)) { node_ms } else { store_ms }
     }
 
     /// Returns the access to the files of `plan`. A catalog vends credentials only for a table that exists.

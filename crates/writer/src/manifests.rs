@@ -1,12 +1,12 @@
 //! Encodes the manifests and manifest lists of Iceberg's format 2.
 
-use apache_avro::Reader;
 use apache_avro::types::Value as Avro;
 use arrow::datatypes::DataType;
 use bytes::Bytes;
 use serde_json::{Value, json};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_scan::Constant;
+use uuid::Uuid;
 
 use crate::containers::Container;
 use crate::partitions::{PartitionField, Partitioner};
@@ -53,7 +53,7 @@ impl ManifestFile {
         }
     }
 
-    /// Replaces the field `name`, which must be among [`LIST_FIELDS`].
+    /// Replaces the field `name`, which must be `partitions` or among [`LIST_FIELDS`].
     pub(crate) fn set_field(&mut self, name: &str, value: impl Into<Avro>) {
         self.0.iter_mut().find(|it| it.0 == name).expect("a manifest has the field").1 =
             value.into();
@@ -88,10 +88,20 @@ pub(crate) fn encode_manifest(
         ("partition-spec-id", spec["spec-id"].to_string()),
         ("content", if has_deletes { "deletes" } else { "data" }.to_owned()),
     ];
-    let entries = files.iter().map(|file| create_entry(file, &fields, snapshot.id));
-    let content = encode_container(&create_entry_schema(&fields), &header, entries)?;
+    let partitions = Vec::from_iter(files.iter().map(|file| {
+        let values = file.partition.iter().zip(&fields);
+        Vec::from_iter(values.map(|(value, field)| apply_logical_type(value, &field.result_type)))
+    }));
+    let names = list_avro_names(&fields);
+    let entries = files.iter().zip(&partitions).map(|(file, values)| {
+        let values = values.iter().zip(&fields).map(|(value, field)| {
+            create_option(convert_partition_value(value, &field.result_type))
+        });
+        create_entry(file, Avro::Record(names.iter().cloned().zip(values).collect()), snapshot.id)
+    });
+    let content = encode_container(&create_entry_schema(&fields, &names), &header, entries)?;
     let summarize = |(index, field): (usize, &PartitionField)| {
-        let mut values = files.iter().map(|file| &file.partition[index]);
+        let mut values = partitions.iter().map(|values| &values[index]);
         let (lower, upper) = find_extremes(values.clone()).unzip();
         let encode = |bound: Option<Constant>| {
             create_option(bound.map(|it| Avro::Bytes(encode_bound(&it, &field.result_type))))
@@ -199,14 +209,14 @@ pub(crate) fn decode_manifest_list(url: &str, content: &[u8]) -> Result<Vec<Mani
     Container::decode(url, content)?.records.into_iter().map(convert_entry).collect()
 }
 
-/// Returns the URL and the partition of each live file in the manifest of any writer.
+/// Returns the URL and the partition of each live file in the manifest of any writer. The values lack
+/// their logical types.
 pub(crate) fn decode_partitions(url: &str, content: &[u8]) -> Result<Vec<(String, Vec<Constant>)>> {
     let report_error = |cause: &dyn std::fmt::Display| {
         Error::new(ErrorKind::Corrupt, format!("cannot read the partitions in {url}: {cause}"))
     };
     let mut partitions = Vec::new();
-    for entry in Reader::new(content).map_err(|it| report_error(&it))? {
-        let entry = entry.map_err(|it| report_error(&it))?;
+    for entry in Container::decode(url, content)?.records {
         let find_field = |name| find_value(find_value(&entry, "data_file")?, name);
         let (Some(Avro::String(path)), Some(Avro::Record(fields))) =
             (find_field("file_path"), find_field("partition"))
@@ -229,19 +239,46 @@ fn read_partition_value(value: &Avro) -> Option<Constant> {
         Avro::Union(_, value) => return read_partition_value(value),
         Avro::Null => Constant::Null,
         &Avro::Boolean(value) => Constant::Boolean(value),
-        &(Avro::Int(value) | Avro::Date(value)) => Constant::Integer(value.into()),
-        &(Avro::Long(value)
-        | Avro::TimeMicros(value)
-        | Avro::TimestampMicros(value)
-        | Avro::LocalTimestampMicros(value)) => Constant::Integer(value),
+        &Avro::Int(value) => Constant::Integer(value.into()),
+        &Avro::Long(value) => Constant::Integer(value),
         &Avro::Float(value) => Constant::Float(value.into()),
         &Avro::Double(value) => Constant::Float(value),
         Avro::String(text) => Constant::String(text.clone()),
         Avro::Bytes(bytes) | Avro::Fixed(_, bytes) => Constant::Binary(bytes.clone()),
-        Avro::Uuid(uuid) => Constant::Binary(uuid.as_bytes().into()),
-        Avro::Decimal(value) => decode_decimal(&Vec::try_from(value).ok()?),
         _ => return None,
     })
+}
+
+/// Converts a `value` of [`decode_partitions`] to `data_type`, and keeps one that has that type.
+fn apply_logical_type(value: &Constant, data_type: &DataType) -> Constant {
+    match (value, data_type) {
+        (Constant::Binary(bytes), DataType::Decimal128(..)) => decode_decimal(bytes),
+        (Constant::String(text), DataType::FixedSizeBinary(_))
+            if let Ok(uuid) = Uuid::parse_str(text) =>
+        {
+            Constant::Binary(uuid.as_bytes().into())
+        }
+        _ => value.clone(),
+    }
+}
+
+/// Returns a distinct name for each of `fields`. Some readers match partition values by name, so it is
+/// the field's own, with the escapes of Iceberg's Java library.
+fn list_avro_names(fields: &[PartitionField]) -> Vec<String> {
+    let escape = |(index, character): (usize, char)| match character {
+        '0'..='9' if index == 0 => format!("_{character}"),
+        _ if character == '_' || character.is_ascii_alphanumeric() => character.into(),
+        _ => format!("_x{:X}", u32::from(character)),
+    };
+    let mut names = Vec::new();
+    for field in fields {
+        let mut name = String::from_iter(field.name.char_indices().map(escape));
+        while name.is_empty() || names.contains(&name) {
+            name.push('_');
+        }
+        names.push(name);
+    }
+    names
 }
 
 /// Returns the field `name` of `record`, unless it is absent or NULL.
@@ -253,7 +290,7 @@ pub(crate) fn find_value<'a>(record: &'a Avro, name: &str) -> Option<&'a Avro> {
     }
 }
 
-fn create_entry_schema(partition: &[PartitionField]) -> Value {
+fn create_entry_schema(partition: &[PartitionField], names: &[String]) -> Value {
     let define_map = |name, id, key_id: i32, kind: &str| {
         let entry = [
             define_field("key", key_id, "int".into()),
@@ -262,9 +299,13 @@ fn create_entry_schema(partition: &[PartitionField]) -> Value {
         let items = define_record(&format!("k{key_id}_v{}", key_id + 1), &entry);
         define_optional(name, id, json!({"type": "array", "logicalType": "map", "items": items}))
     };
-    let partition = partition
-        .iter()
-        .map(|it| define_optional(&format!("p{}", it.id), it.id as i32, define_partition_type(it)));
+    let partition = partition.iter().zip(names).map(|(field, name)| {
+        let mut definition = define_optional(name, field.id as i32, define_partition_type(field));
+        if *name != field.name {
+            definition["iceberg-field-name"] = field.name.as_str().into();
+        }
+        definition
+    });
     let file = [
         define_field("content", 134, "int".into()),
         define_field("file_path", 100, "string".into()),
@@ -295,24 +336,18 @@ fn create_entry_schema(partition: &[PartitionField]) -> Value {
     define_record("manifest_entry", &entry)
 }
 
-fn create_entry(file: &DataFile, fields: &[PartitionField], snapshot_id: i64) -> Avro {
+fn create_entry(file: &DataFile, partition: Avro, snapshot_id: i64) -> Avro {
     let create_map = |get_value: fn(&ColumnMetrics) -> Option<Avro>| {
         let create_pair = |it: &ColumnMetrics| {
             Some(create_record([("key", it.field_id.into()), ("value", get_value(it)?)]))
         };
         create_option(Some(Avro::Array(file.columns.iter().filter_map(create_pair).collect())))
     };
-    let partition = fields.iter().zip(&file.partition).map(|(field, value)| {
-        (
-            format!("p{}", field.id),
-            create_option(convert_partition_value(value, &field.result_type)),
-        )
-    });
     let data_file = create_record([
         ("content", Avro::Int(file.deleted_url.is_some().into())),
         ("file_path", file.url.as_str().into()),
         ("file_format", "PARQUET".into()),
-        ("partition", Avro::Record(partition.collect())),
+        ("partition", partition),
         ("record_count", file.row_count.into()),
         ("file_size_in_bytes", file.size_bytes.into()),
         ("column_sizes", create_map(|it| Some(it.size_bytes.into()))),

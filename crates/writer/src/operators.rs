@@ -96,6 +96,7 @@ impl Writer {
             let reservation = MemoryConsumer::new("WriteExec")
                 .with_can_spill(true)
                 .register(context.memory_pool());
+            self.check_mounts(&plan).await.map_err(wrap_error)?;
             let storage = self.authorize_write(&plan).await.map_err(wrap_error)?;
             let mut writer =
                 DataFileWriter::new(layout, storage, self.upload_runtime.clone(), reservation)
@@ -131,6 +132,7 @@ impl Writer {
                     files.push(postcard::from_bytes(file).map_err(report_encoding_error)?);
                 }
             }
+            self.check_mounts(&plan).await?;
             // It continues when its attempt is aborted, because only this node learns the catalog's reply.
             let registration = self.running_commits.subscribe();
             let runtime = self.storage.get_runtime().clone();

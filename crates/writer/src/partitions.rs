@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryViewArray, Int32Array, RecordBatch, StringViewArray,
-    new_null_array,
+    Array, ArrayRef, AsArray, BinaryViewArray, Decimal128Array, Int32Array, RecordBatch,
+    StringViewArray, new_null_array,
 };
 use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Fields, Int32Type, Int64Type, TimestampMicrosecondType,
@@ -24,6 +24,7 @@ use crate::{create_unsupported_error, list_items};
 
 pub(crate) struct PartitionField {
     pub id: i64,
+    pub name: String,
     pub result_type: DataType,
     pub is_uuid: bool,
     column_index: usize,
@@ -56,6 +57,7 @@ impl Partitioner {
             })?;
             Ok(PartitionField {
                 id: field["field-id"].as_i64().unwrap_or_default(),
+                name: field["name"].as_str().unwrap_or_default().to_owned(),
                 result_type,
                 is_uuid: column.extension_type_name() == Some(UUID_EXTENSION),
                 column_index,
@@ -159,7 +161,11 @@ fn truncate_values(array: &ArrayRef, width: u32) -> DataFusionResult<ArrayRef> {
     Ok(match array.data_type() {
         DataType::Int32 => round_down!(Int32Type),
         DataType::Int64 => round_down!(Int64Type),
-        DataType::Decimal128(..) => round_down!(Decimal128Type),
+        &DataType::Decimal128(precision, _) => {
+            let values: Arc<Decimal128Array> = round_down!(Decimal128Type);
+            values.validate_decimal_precision(precision).map_err(|_| report_range_error())?;
+            values
+        }
         DataType::BinaryView => Arc::new(BinaryViewArray::from_iter(
             array.as_binary_view().iter().map(|it| it.map(|it| &it[..it.len().min(length)])),
         )),

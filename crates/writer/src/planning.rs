@@ -3,16 +3,15 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{Fields, Schema, SchemaRef};
-use chrono::Utc;
 use futures::future::BoxFuture;
 use serde_json::{Value, json};
 use shoal_catalog::{
     ObjectKind, StoredObject, find_equal_item, find_item, get_metadata_directory, is_valid_name,
 };
-use shoal_commit::{Change, FileLayout, RowClause, WRITE_ID_KEY, WritePlan};
+use shoal_commit::{Change, FileLayout, RowClause, WritePlan};
 use shoal_core::{
-    DEFAULT_CATALOG_ALIAS, Error, ErrorKind, Result, Snapshots, format_namespace,
-    format_table_name, qualify_namespace, split_namespace,
+    Error, ErrorKind, Result, Snapshots, format_namespace, format_table_name, qualify_namespace,
+    split_namespace,
 };
 use shoal_ledger::{WriteMarker, WrittenTable};
 use shoal_planner::{PlanRef, WriteOperator, WritePhase};
@@ -24,8 +23,10 @@ use uuid::Uuid;
 
 use crate::columns::{describe_input_columns, find_columns, format_column_rules, map_columns};
 use crate::data_files::RowShaper;
+use crate::partition_specs::list_partition_fields;
 use crate::schemas::{SchemaBuilder, parse_fields};
 use crate::staged_targets::{check_staged_base, describe_table_state, require_staged_snapshot};
+use crate::view_versions::create_view_version;
 use crate::{
     Writer, create_result_schema, create_unsupported_error, list_items, report_encoding_error,
 };
@@ -153,8 +154,8 @@ impl Target<'_> {
     }
 
     /// Returns the query's columns under the statement's names.
-    async fn name_columns(&self, source: SourceColumns<'_>) -> Result<Fields> {
-        let (source, names) = (source.await?, &self.write.columns);
+    fn name_columns(&self, source: &Schema) -> Result<Fields> {
+        let names = &self.write.columns;
         if names.len() > source.fields().len() {
             return Err(Error::new(
                 ErrorKind::Syntax,
@@ -257,11 +258,14 @@ impl Writer {
                 return Err(target.report_duplicate());
             }
             WriteAction::CreateTable { on_conflict, definition } => {
-                let columns = target.name_columns(source).await?;
+                let columns = target.name_columns(&*source.await?)?;
                 let (change, new_layout) = match existing {
                     Some(_) => plan_replacement(&target, &columns, definition)?,
                     None => self.plan_creation(&target, &columns, definition, *on_conflict).await?,
                 };
+                if let Some(table) = existing {
+                    self.check_earlier_specs(namespace, &table.metadata, &new_layout.schema)?;
+                }
                 let properties =
                     create_properties(&Value::Null, &new_layout.schema, &columns, definition);
                 table_fields = Some(describe_input_columns(&new_layout, &properties, dialect)?);
@@ -289,13 +293,13 @@ impl Writer {
             }
             WriteAction::CreateView { sql, .. } => {
                 let uuid = target.get_object(true, true)?.map(|it| it.get_uuid().to_owned());
+                let source = source.await?;
                 let fields = SchemaBuilder { last_id: 0 }
-                    .convert_fields(&target.name_columns(source).await?, &Value::Null)?;
-                Change::PutView {
-                    uuid,
-                    schema: json!({"type": "struct", "schema-id": 0, "fields": fields}),
-                    version: create_view_version(session, sql, &target),
-                }
+                    .convert_fields(&target.name_columns(&source)?, &Value::Null)?;
+                let mut version = create_view_version(session, (sql, &source), namespace, plan_id)?;
+                version["timestamp-ms"] = self.get_timestamp_ms().into();
+                let schema = json!({"type": "struct", "schema-id": 0, "fields": fields});
+                Change::PutView { uuid, schema, version }
             }
             WriteAction::Drop { is_view, is_optional } => {
                 match target.get_object(*is_view, *is_optional)? {
@@ -478,7 +482,7 @@ impl Writer {
             "format-version": 2,
             "table-uuid": Uuid::new_v4(),
             "last-sequence-number": 0,
-            "last-updated-ms": Utc::now().timestamp_millis(),
+            "last-updated-ms": self.get_timestamp_ms(),
             "current-schema-id": 0,
             "default-spec-id": 0,
             "default-sort-order-id": 0,
@@ -564,10 +568,8 @@ fn build_schema(
     columns: &Fields,
     definition: &TableDefinition,
 ) -> Result<(Value, i64)> {
-    let previous = find_item(&metadata["schemas"], "schema-id", &metadata["current-schema-id"]);
     let mut builder = SchemaBuilder { last_id: metadata["last-column-id"].as_i64().unwrap_or(0) };
-    let mut fields =
-        builder.convert_fields(columns, previous.map_or(&Value::Null, |it| &it["fields"]))?;
+    let mut fields = builder.convert_fields(columns, metadata)?;
     for (index, column) in columns.iter().enumerate() {
         fields[index]["required"] = definition.required_columns.contains(column.name()).into();
         for (_, comment) in definition.column_comments.iter().filter(|it| it.0 == *column.name()) {
@@ -602,9 +604,7 @@ fn build_spec(metadata: &Value, schema: &Value, definition: &TableDefinition) ->
                 format!("the partition field {name:?} repeats the name of another or of a column"),
             ));
         }
-        let mut earlier = list_items(&metadata["partition-specs"])
-            .iter()
-            .flat_map(|it| list_items(&it["fields"]));
+        let mut earlier = list_partition_fields(metadata);
         let id =
             earlier.find(is_same).and_then(|it| it["field-id"].as_i64()).unwrap_or_else(|| {
                 last_id += 1;
@@ -633,25 +633,6 @@ fn create_properties(
         properties["comment"] = comment.as_str().into();
     }
     properties
-}
-
-fn create_view_version(session: &Session, sql: &str, target: &Target) -> Value {
-    let dialect = if session.get_dialect() == Dialect::Trino { "trino" } else { "postgresql" };
-    let namespace = session.get_search_path().into_iter().find(|it| !is_system_namespace(it));
-    let (own_catalog, own_namespace) = split_namespace(&target.namespace);
-    let mut version = json!({
-        "version-id": 1,
-        "schema-id": 0,
-        "timestamp-ms": Utc::now().timestamp_millis(),
-        "summary": {"engine-name": "shoal", WRITE_ID_KEY: target.plan_id.to_string()},
-        "default-namespace": Vec::from_iter(namespace.as_deref().unwrap_or(own_namespace).split('.')),
-        "representations": [{"type": "sql", "sql": sql, "dialect": dialect}],
-    });
-    if session.get_catalog() != own_catalog {
-        let name = session.get_catalog().or(session.get_grants().get_catalogs().get_default_name());
-        version["default-catalog"] = name.unwrap_or(DEFAULT_CATALOG_ALIAS).into();
-    }
-    version
 }
 
 fn select_fields(metadata: &Value, keys: &[&str]) -> Value {
@@ -683,6 +664,6 @@ fn split_name(session: &Session, parts: &[String]) -> Result<(Option<String>, St
     Ok((namespace.map(|it| qualify_namespace(catalog, it)), name.clone()))
 }
 
-fn is_system_namespace(name: &str) -> bool {
+pub(crate) fn is_system_namespace(name: &str) -> bool {
     ["information_schema", "pg_catalog", "pg_temp", "system", "$user"].contains(&name)
 }

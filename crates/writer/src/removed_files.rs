@@ -42,6 +42,8 @@ pub(crate) async fn write_removals(
                 ("added_rows_count", Avro::Long(0)),
                 ("existing_rows_count", Avro::Long(0)),
                 ("deleted_rows_count", row_count.into()),
+                // A replacement may change the type of a partition column, and so that of its bounds.
+                ("partitions", Avro::Union(0, Avro::Null.into())),
             ] {
                 manifest.set_field(name, value);
             }

@@ -8,11 +8,12 @@ use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Field, Fields};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use serde_json::{Value, json};
-use shoal_catalog::parse_primitive_type;
+use shoal_catalog::{find_item, parse_primitive_type};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_functions::decimals::{NUMERIC, export_field, export_values};
 use shoal_sql::{WRITE_DEFAULT_KEY, convert_error};
 
+use crate::partition_specs::list_partition_fields;
 use crate::{create_unsupported_error, list_items};
 
 pub(crate) const UUID_EXTENSION: &str = "arrow.uuid";
@@ -23,9 +24,9 @@ pub(crate) struct SchemaBuilder {
 }
 
 impl SchemaBuilder {
-    /// Like Java, it numbers the fields of a struct before their children. A column of `previous` that has
-    /// the same name and primitive type keeps its ID.
-    pub(crate) fn convert_fields(&mut self, fields: &Fields, previous: &Value) -> Result<Value> {
+    /// Like Java, it numbers the fields of a struct before their children. `metadata` is that of
+    /// the table whose columns `fields` replace, or NULL.
+    pub(crate) fn convert_fields(&mut self, fields: &Fields, metadata: &Value) -> Result<Value> {
         let mut columns = Vec::<Value>::new();
         for field in fields {
             if columns.iter().any(|it| {
@@ -34,14 +35,9 @@ impl SchemaBuilder {
                 let message = format!("column {:?} is specified more than once", field.name());
                 return Err(Error::new(ErrorKind::InvalidQuery, message));
             }
-            let type_name = name_primitive_type(field).map(Value::from);
-            let is_same = |it: &&Value| {
-                it["name"] == **field.name() && Some(&it["type"]) == type_name.as_ref()
-            };
-            let id = list_items(previous)
-                .iter()
-                .find(is_same)
-                .map_or_else(|| self.assign_id(), |it| it["id"].clone());
+            let id = find_kept_id(field, metadata)
+                .filter(|id| columns.iter().all(|it| it["id"] != **id))
+                .map_or_else(|| self.assign_id(), Value::clone);
             columns.push(json!({"id": id, "name": field.name(), "required": false}));
         }
         for (column, field) in columns.iter_mut().zip(fields) {
@@ -78,6 +74,20 @@ impl SchemaBuilder {
         self.last_id += 1;
         self.last_id.into()
     }
+}
+
+/// A primitive column keeps its ID if it keeps its name and its type. The source of a partition field
+/// also does with another type, or after it was dropped, since Java binds each spec to the current schema.
+fn find_kept_id<'a>(field: &Field, metadata: &'a Value) -> Option<&'a Value> {
+    let (name, type_name) = (Value::from(field.name().as_str()), name_primitive_type(field)?);
+    let current = find_item(&metadata["schemas"], "schema-id", &metadata["current-schema-id"])?;
+    let is_source = |id: &Value| list_partition_fields(metadata).any(|it| it["source-id"] == *id);
+    if let Some(column) = find_item(&current["fields"], "name", &name) {
+        return Some(&column["id"]).filter(|id| column["type"] == *type_name || is_source(id));
+    }
+    let schemas = list_items(&metadata["schemas"]).iter().rev();
+    let mut ids = schemas.filter_map(|it| Some(&find_item(&it["fields"], "name", &name)?["id"]));
+    ids.find(|id| is_source(id) && find_item(&current["fields"], "id", id).is_none())
 }
 
 fn name_primitive_type(field: &Field) -> Option<String> {

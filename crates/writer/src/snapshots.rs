@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use chrono::Utc;
 use serde_json::{Value, json};
 use shoal_catalog::find_item;
 use shoal_commit::{FileLayout, find_next_sequence_number};
@@ -14,6 +13,7 @@ use crate::create_unsupported_error;
 use crate::manifests::{
     ManifestFile, SnapshotVersion, decode_manifest_list, encode_manifest, encode_manifest_list,
 };
+use crate::partition_specs::find_spec_schema;
 use crate::removed_files::{sum_removals, write_removals};
 use crate::written_files::DataFile;
 
@@ -30,7 +30,7 @@ pub(crate) struct PreparedSnapshot {
 pub(crate) async fn prepare_snapshot(
     storage: &Storage,
     metadata: &Value,
-    id: i64,
+    (id, timestamp_ms): (i64, i64),
     layout: &FileLayout,
     files: &[DataFile],
     delete_files: &BTreeMap<i32, Vec<DataFile>>,
@@ -55,7 +55,8 @@ pub(crate) async fn prepare_snapshot(
         .flat_map(|&(spec, files)| files.chunks(MAX_MANIFEST_FILE_COUNT).map(move |it| (spec, it)));
     for (index, (spec, files)) in Vec::from_iter(chunks).into_iter().enumerate() {
         let url = format!("{}/{attempt_id}-m{index}.avro", layout.metadata_url);
-        let (content, manifest) = encode_manifest(&url, (&layout.schema, spec), files, version)?;
+        let schema = find_spec_schema(metadata, &layout.schema, spec);
+        let (content, manifest) = encode_manifest(&url, (schema, spec), files, version)?;
         storage.write_object(&url, content).await?;
         manifests.push(manifest);
         urls.push(url);
@@ -95,7 +96,7 @@ pub(crate) async fn prepare_snapshot(
         "snapshot-id": id,
         "sequence-number": version.sequence_number,
         // Time travel needs the times in order, and another writer's clock may be ahead.
-        "timestamp-ms": Utc::now().timestamp_millis().max(metadata["last-updated-ms"].as_i64().unwrap_or_default()),
+        "timestamp-ms": timestamp_ms.max(metadata["last-updated-ms"].as_i64().unwrap_or_default()),
         "manifest-list": list_url,
         "schema-id": layout.schema["schema-id"],
         "summary": create_summary(operation, kept_parent, files, &delete_files),

@@ -67,6 +67,30 @@ def insert_row(proxy, name, intercept):
     assert sorted(proxy.catalog.load_table(name).scan().to_arrow()["id"].to_pylist()) == [1, 2]
 
 
+def test_definition_follows_the_metadata(proxy):
+    def load_definition():
+        with proxy.catalog._client as client:
+            table = client.get_table("db", "defined")
+        return [(it.name, it.type) for it in table.sd.cols], table
+
+    proxy.intercept = lambda *_: False
+    proxy.connection.execute("CREATE TABLE db.defined AS SELECT 'a' AS id")
+    columns, table = load_definition()
+    assert columns == [("id", "string")]
+    table.parameters |= {"numRows": "1", "COLUMN_STATS_ACCURATE": '{"BASIC_STATS":"true"}'}
+    table.parameters["DO_NOT_UPDATE_STATS"] = "true"
+    with proxy.catalog._client as client:
+        client.alter_table("db", "defined", table)
+
+    proxy.connection.execute(
+        'CREATE OR REPLACE TABLE db.defined (id, "due date") '
+        "AS VALUES (ARRAY[1], DATE '2026-01-01'), (NULL, NULL)"
+    )
+    columns, table = load_definition()
+    assert columns == [("id", "array<int>"), ("due date", "date")]
+    assert table.parameters["numRows"] == "2" and "COLUMN_STATS_ACCURATE" not in table.parameters
+
+
 @pytest.mark.parametrize("fault", ["lock_reply", "commit_reply", "commit_request"])
 def test_insert_survives_a_lost_message(proxy, fault):
     faults = [fault]

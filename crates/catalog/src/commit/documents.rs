@@ -1,7 +1,6 @@
 //! Computes the next metadata file of a table or view, for the catalogs that store only its location.
 //! Fields that no update names are kept as they are.
 
-use chrono::Utc;
 use serde_json::{Value, json};
 use shoal_core::{Error, Result};
 use shoal_storage::Storage;
@@ -42,7 +41,31 @@ pub fn find_equal_item<'a>(list: &'a Value, item: &Value) -> Option<&'a Value> {
     list.as_array()?.iter().find(|it| it["fields"] == item["fields"] && !has_identifiers(it))
 }
 
-/// `base_url` is that of `metadata`, unless the table is new.
+/// Returns whether a column of `schema` other than its source has the name of the partition `field`.
+/// Iceberg's Java library cannot parse a table that has such a field in any spec.
+pub fn is_shadowed_partition_field(field: &Value, schema: &Value) -> bool {
+    find_item(&schema["fields"], "name", &field["name"])
+        .is_some_and(|it| it["id"] != field["source-id"])
+}
+
+pub(crate) fn find_current_schema(metadata: &Value) -> Option<&Value> {
+    find_item(&metadata["schemas"], "schema-id", &metadata["current-schema-id"])
+}
+
+/// Manifests identify a partition field by its ID.
+fn rename_shadowed_fields(metadata: &mut Value) {
+    let Some(schema) = find_current_schema(metadata).cloned() else { return };
+    let specs = metadata["partition-specs"].as_array_mut().into_iter().flatten();
+    for field in specs.filter_map(|it| it["fields"].as_array_mut()).flatten() {
+        while is_shadowed_partition_field(field, &schema) {
+            let name = field["name"].as_str().unwrap_or_default();
+            field["name"] = format!("{name}_{}", field["field-id"]).into();
+        }
+    }
+}
+
+/// `base_url` is that of `metadata`, unless the table is new. The result has the time of the snapshot
+/// that `updates` add.
 pub(super) fn apply_updates(
     metadata: &Value,
     base_url: Option<&str>,
@@ -52,10 +75,7 @@ pub(super) fn apply_updates(
     for update in updates {
         apply_update(&mut next, update)?;
     }
-    // Java refuses a file that is older than its logs, and another writer's clock may be ahead.
-    let times = [&metadata["last-updated-ms"], &next["last-updated-ms"]].map(Value::as_i64);
-    next["last-updated-ms"] =
-        times.into_iter().flatten().fold(Utc::now().timestamp_millis(), i64::max).into();
+    rename_shadowed_fields(&mut next);
     if let Some(url) = base_url {
         let length = metadata["properties"]["write.metadata.previous-versions-max"].as_str();
         let length = length.and_then(|it| it.parse().ok()).unwrap_or(DEFAULT_METADATA_LOG_LENGTH);

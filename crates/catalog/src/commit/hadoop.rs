@@ -14,7 +14,9 @@ use tokio::time::timeout;
 use uuid::Uuid;
 
 use super::documents::{apply_updates, find_item};
+use super::metadata_cleanup::{delete_old_metadata, is_cleanup_enabled};
 use super::pending_renames::PendingRenames;
+use super::version_hint::update_version_hint;
 use super::{
     CatalogChange, CommitError, CommitResult, Committer, StoredObject, parse_stored_document,
     refuse_change,
@@ -24,7 +26,6 @@ use crate::hadoop::{MetadataDirectory, parse_foreign_version, report_deletion};
 
 const CATALOG_NAME: &str = "a warehouse in the Hadoop layout";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_ANNOUNCEMENT_COUNT: usize = 8;
 
 pub(crate) struct HadoopCommitter {
     /// Has no trailing slash.
@@ -120,7 +121,13 @@ impl Committer for HadoopCommitter {
         if !listing.foreign_files.urls.is_empty() {
             return Err(report_foreign_table(namespace, name));
         }
-        let Some(listed) = listing.current else { return Ok(None) };
+        let Some(listed) = listing.current else {
+            return self
+                .storage
+                .check_mount(&format!("{}/{namespace}", self.url))
+                .await
+                .map(|()| None);
+        };
         let metadata_url = format!("{}/{namespace}/{name}/metadata", self.url);
         self.pending_renames.wait_for_renames(&self.storage, &metadata_url).await?;
         let (file, content) =
@@ -189,20 +196,10 @@ impl Committer for HadoopCommitter {
         Ok(is_stray)
     }
 
-    /// pyiceberg and DuckDB read only the hint. A slower node may overwrite it, and then sees that.
-    async fn announce_commit(&self, namespace: &str, name: &str) -> Result<()> {
-        let url = format!("{}/{namespace}/{name}", self.url);
-        let (directory, mut announced) = (MetadataDirectory::new(self.storage.clone(), &url), None);
-        for _ in 0..MAX_ANNOUNCEMENT_COUNT {
-            let current = directory.list_latest_files().await?.current.map(|it| it.version);
-            let Some(version) = current.filter(|_| current != announced) else { break };
-            self.storage
-                .write_object(
-                    &format!("{url}/metadata/version-hint.text"),
-                    version.to_string().into(),
-                )
-                .await?;
-            announced = current;
+    async fn announce_commit(&self, namespace: &str, name: &str, metadata: &Value) -> Result<()> {
+        update_version_hint(&self.storage, format!("{}/{namespace}/{name}", self.url)).await?;
+        if is_cleanup_enabled(metadata) {
+            delete_old_metadata(&self.storage, self.load_object(namespace, name)).await;
         }
         Ok(())
     }

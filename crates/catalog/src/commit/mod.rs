@@ -3,16 +3,18 @@
 
 mod documents;
 mod hadoop;
+mod metadata_cleanup;
 mod pending_renames;
 mod pointers;
 mod router;
+mod version_hint;
 
 use async_trait::async_trait;
 use serde_json::Value;
 use shoal_core::{Error, ErrorKind, Result};
 
-pub(crate) use self::documents::parse_stored_document;
-pub use self::documents::{find_equal_item, find_item};
+pub(crate) use self::documents::{find_current_schema, parse_stored_document};
+pub use self::documents::{find_equal_item, find_item, is_shadowed_partition_field};
 pub(crate) use self::hadoop::HadoopCommitter;
 pub(crate) use self::pointers::{Pointer, PointerCommitter, PointerStore};
 pub(crate) use self::router::{CommitRouter, report_missing_catalog};
@@ -119,6 +121,11 @@ pub trait Committer: Send + Sync {
         false
     }
 
+    /// Returns whether a commit replaces exactly the metadata file of its base by one that this node writes.
+    fn replaces_metadata_file(&self, _namespace: &str) -> bool {
+        true
+    }
+
     /// Returns whether [`CatalogChange::Drop`] can remove an object that has taken the name of its base.
     fn drops_unconditionally(&self, _namespace: &str) -> bool {
         true
@@ -135,8 +142,14 @@ pub trait Committer: Send + Sync {
         Ok(false)
     }
 
-    /// Tells other readers of a commit that is known to have applied.
-    async fn announce_commit(&self, _namespace: &str, _name: &str) -> Result<()> {
+    /// Tells other readers of a commit that is known to have applied. `metadata` is the table's since
+    /// then, or NULL for a new table.
+    async fn announce_commit(
+        &self,
+        _namespace: &str,
+        _name: &str,
+        _metadata: &Value,
+    ) -> Result<()> {
         Ok(())
     }
 

@@ -9,6 +9,7 @@ use shoal_storage::Storage;
 use uuid::Uuid;
 
 use super::documents::{add_view_version, apply_updates};
+use super::metadata_cleanup::{delete_old_metadata, is_cleanup_enabled, list_logged_urls};
 use super::{
     CatalogChange, CommitError, CommitResult, Committer, StoredObject, parse_stored_document,
     report_missing_namespace,
@@ -77,6 +78,7 @@ impl PointerCommitter {
                 );
                 Error::new(ErrorKind::InvalidParameter, message)
             })?;
+        self.storage.check_mount(&directory).await?;
         let name = name.replace(|it: char| !it.is_ascii_alphanumeric(), "_");
         Ok(format!("{}/{name:.100}-{}", directory.trim_end_matches('/'), Uuid::new_v4().simple()))
     }
@@ -84,8 +86,7 @@ impl PointerCommitter {
 
 /// Returns the metadata file that has replaced `url`, if the log of `current` shows it.
 fn find_successor<'a>(current: &'a StoredObject, url: &str) -> Option<&'a str> {
-    let log = current.metadata["metadata-log"].as_array()?;
-    let urls = log.iter().filter_map(|it| it["metadata-file"].as_str()).chain([&*current.url]);
+    let urls = list_logged_urls(&current.metadata).chain([&*current.url]);
     urls.skip_while(|it| *it != url).nth(1)
 }
 
@@ -96,7 +97,11 @@ impl Committer for PointerCommitter {
         else {
             return Ok(None);
         };
-        let metadata = parse_stored_document(&self.storage, &url, &self.storage.read(&url).await?)?;
+        let content = self.storage.read(&url).await;
+        if content.as_ref().is_err_and(|it| it.kind == ErrorKind::MissingFile) {
+            self.storage.check_mount(&url).await?;
+        }
+        let metadata = parse_stored_document(&self.storage, &url, &content?)?;
         Ok(Some(StoredObject { kind, metadata, url, token }))
     }
 
@@ -160,6 +165,8 @@ impl Committer for PointerCommitter {
         };
         if is_unused {
             _ = self.storage.delete_object(&next.url).await;
+        } else if outcome.is_ok() && is_cleanup_enabled(&next.metadata) {
+            delete_old_metadata(&self.storage, self.load_object(namespace, name)).await;
         }
         outcome
     }

@@ -41,6 +41,11 @@ impl Committer for CommitRouter {
         self.route_namespace(namespace).is_ok_and(|(it, namespace)| it.reads_directories(namespace))
     }
 
+    fn replaces_metadata_file(&self, namespace: &str) -> bool {
+        self.route_namespace(namespace)
+            .is_ok_and(|(it, namespace)| it.replaces_metadata_file(namespace))
+    }
+
     fn drops_unconditionally(&self, namespace: &str) -> bool {
         self.route_namespace(namespace)
             .is_ok_and(|(it, namespace)| it.drops_unconditionally(namespace))
@@ -56,9 +61,9 @@ impl Committer for CommitRouter {
         committer.revoke_stray_commit(namespace, name, snapshot_id).await
     }
 
-    async fn announce_commit(&self, namespace: &str, name: &str) -> Result<()> {
+    async fn announce_commit(&self, namespace: &str, name: &str, metadata: &Value) -> Result<()> {
         let (committer, namespace) = self.route_namespace(namespace)?;
-        committer.announce_commit(namespace, name).await
+        committer.announce_commit(namespace, name, metadata).await
     }
 
     async fn apply_change(

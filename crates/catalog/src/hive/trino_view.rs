@@ -46,6 +46,8 @@ pub(super) fn parse_view(name: &str, text: &str, version_hash: u128) -> Result<V
     Ok(View {
         version_hash,
         schema: Arc::new(Schema::new(fields)),
+        has_query_types: true,
+        creation_binding: None,
         // A view that is replaced keeps its creation time.
         created_at_ms: None,
         schema_log: Default::default(),

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use shoal_core::Result;
-use shoal_sql::{View, ViewText};
+use shoal_sql::{CREATION_BINDING_KEY, CreationBinding, View, ViewText};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::metadata::parse_document;
@@ -32,6 +32,7 @@ struct Version {
     version_id: i32,
     schema_id: i32,
     timestamp_ms: Option<i64>,
+    summary: Option<HashMap<String, Value>>,
     representations: Vec<Representation>,
     default_catalog: Option<String>,
     default_namespace: Option<Vec<String>>,
@@ -89,8 +90,16 @@ pub(crate) fn parse_view(url: &str, content: &[u8], max_bytes: u64) -> Result<Vi
     let identity =
         json!([view_uuid, current_version_id, created_at_ms, version.default_namespace, sql]);
     let query_columns = properties.as_ref().and_then(|it| it.get(QUERY_COLUMNS_PROPERTY)?.as_str());
+    let find_summary_value = |key| version.summary.as_ref()?.get(key)?.as_str();
+    let creation_binding = match (find_summary_value(CREATION_BINDING_KEY), &texts[..]) {
+        (Some(encoded), [text]) => CreationBinding::decode(encoded, &text.sql)
+            .map_err(|error| create_corrupt_error(url, error))?,
+        _ => None,
+    };
     Ok(View {
         schema: schema.query_schema,
+        has_query_types: find_summary_value("engine-name") == Some("shoal"),
+        creation_binding,
         created_at_ms,
         schema_log,
         texts,

@@ -3,6 +3,7 @@
 mod glue;
 mod history;
 mod http;
+mod iceberg_definition;
 mod rest;
 mod retries;
 mod signing;

@@ -301,6 +301,16 @@ impl TableResolver for SnapshotRecorder<'_> {
         self.find_pinned_table(name)?.find_evolving_table_id(&name.version)
     }
 
+    fn identify_columns(
+        &self,
+        name: &TableName,
+        table: &dyn TableProvider,
+    ) -> Option<(u64, Vec<u64>)> {
+        let table_id = self.find_pinned_table(name)?.find_uuid_hash();
+        let table_id = table_id.or(self.find_evolving_table_id(name))?;
+        Some((table_id, table.downcast_ref::<Table>()?.list_column_ids()))
+    }
+
     async fn list_schemas_at(
         &self,
         name: &TableName,

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use shoal_core::{Error, ErrorKind, Result, TableVersion};
 use shoal_ledger::{Ledger, Outcome};
 use shoal_sql::{
-    Relation, SAVED_RESULT_NAMESPACE, Session, TableName, TemporaryObject, View, ViewText,
+    CREATION_BINDING_KEY, CreationBinding, Relation, SAVED_RESULT_NAMESPACE, Session, TableName,
+    TemporaryObject, View, ViewText,
 };
 use shoal_writer::{RowSource, SavedRows, SavedTable, define_columns};
 
@@ -36,7 +37,7 @@ impl SavedRelations {
             }
             (false, TableVersion::Current) => {
                 let object = session.get_temporary_objects()?.get_object(&name.name)?;
-                if let Some(view) = convert_view(object) {
+                if let Some(view) = convert_view(object)? {
                     return Ok((Relation::View(view.into()), Vec::new()));
                 }
                 (object.schema.clone(), load_rows(session, object)?)
@@ -80,16 +81,19 @@ fn load_rows(session: &Session, table: &TemporaryObject) -> Result<SavedRows> {
     Ok(rows)
 }
 
-fn convert_view(object: &TemporaryObject) -> Option<View> {
-    let view = object.get_view()?;
-    Some(View {
+fn convert_view(object: &TemporaryObject) -> Result<Option<View>> {
+    let Some(view) = object.get_view() else { return Ok(None) };
+    let binding = object.schema.metadata().get(CREATION_BINDING_KEY);
+    Ok(Some(View {
         version_hash: 0,
         schema: object.schema.clone(),
+        has_query_types: true,
+        creation_binding: binding.map_or(Ok(None), |it| CreationBinding::decode(it, &view.sql))?,
         created_at_ms: Some(view.created_at_ms),
         schema_log: [(view.created_at_ms, object.schema.clone())].into(),
         texts: vec![ViewText { dialect: view.dialect.clone(), sql: view.sql.clone() }],
         query_column_names: Some(view.query_column_names.clone()),
         default_catalog: None,
         default_namespace: None,
-    })
+    }))
 }

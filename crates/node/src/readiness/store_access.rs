@@ -69,6 +69,25 @@ impl StoreAccessChecker {
         Self { storage, ledger, forwarder, control, state: state.into() }
     }
 
+    /// Makes [`Storage::check_mount`] compare this node with its peers.
+    pub(crate) fn install_mount_verifier(self: &Arc<Self>) {
+        let checker = Arc::downgrade(self);
+        self.storage.set_mount_verifier(Box::new(move |url| {
+            let checker = checker.upgrade();
+            Box::pin(async move {
+                let (Some(checker), read) = (checker, FailedRead { url, table_name: None }) else {
+                    return Ok(());
+                };
+                let Some(error) = checker.find_local_error(&read).await else { return Ok(()) };
+                let message =
+                    format!("this node lacks the files of {}: is its mount missing?", read.url);
+                let fault = AccessFault::UnreadableUrl(read);
+                checker.withdraw_node(&mut checker.state.lock(), fault, &error);
+                Err(Error::new(ErrorKind::Unavailable, message))
+            })
+        }));
+    }
+
     /// Runs for as long as the node does.
     pub(crate) async fn run_checks(self: Arc<Self>) {
         tokio::join!(self.maintain_withdrawal(), self.locate_ledger_faults());

@@ -180,7 +180,7 @@ impl CommitEnvironment for CatalogClient {
         unreachable!("no simulated write changes a namespace")
     }
 
-    async fn announce_commit(&self, _plan: &WritePlan) -> Result<()> {
+    async fn announce_commit(&self, _: &WritePlan, _: Option<&Self::Object>) -> Result<()> {
         Ok(())
     }
 

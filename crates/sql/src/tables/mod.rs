@@ -62,6 +62,15 @@ pub trait TableResolver: Send + Sync {
         None
     }
 
+    /// Returns an ID of the resolved `table`, and one of each column that a rename keeps, if its format has them.
+    fn identify_columns(
+        &self,
+        _name: &TableName,
+        _table: &dyn TableProvider,
+    ) -> Option<(u64, Vec<u64>)> {
+        None
+    }
+
     /// Returns the schemas that the evolving table `name` may have had at the Unix time `millis`, or at any
     /// time if that is `None`, oldest first. There is none if the table was created later.
     async fn list_schemas_at(
@@ -136,7 +145,7 @@ pub(crate) struct TableSources {
     pub(crate) table_names: HashMap<TableReference, TableName>,
     /// The qualified namespace of each table or view.
     pub(crate) namespaces: HashMap<TableReference, String>,
-    /// The name that a view gives the catalog of its two-part names, and that catalog.
+    /// A view's name for a catalog, and that catalog.
     pub(crate) catalog_alias: Option<(String, Option<String>)>,
 }
 

@@ -58,7 +58,8 @@ impl Typer {
         }
         let value = match Kind::from_type(target) {
             Kind::TimestampTz => {
-                let micros = text::parse_timestamp(text, Some(&self.zone))?;
+                let zone = self.literal_zone.as_ref().unwrap_or(&self.zone);
+                let micros = text::parse_timestamp(text, Some(zone))?;
                 ScalarValue::TimestampMicrosecond(Some(micros), Some("UTC".into()))
             }
             Kind::Timestamp => {

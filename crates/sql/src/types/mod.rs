@@ -68,6 +68,8 @@ pub(crate) struct Typer {
     /// The dialect of the query or the view that is being bound.
     pub(crate) dialect: Dialect,
     pub(crate) zone: TimeZone,
+    /// Replaces `zone` for literals, in a view that has recorded its creator's.
+    pub(crate) literal_zone: Option<TimeZone>,
     /// The dialect of the outermost query.
     pub(crate) statement_dialect: Dialect,
     /// Whether the expression is part of a query on the system catalogs.
@@ -92,6 +94,7 @@ impl Typer {
         session.set_start_times(Some(start_times));
         Ok(Self {
             zone: parse_zone(session.get_value("TimeZone"))?,
+            literal_zone: None,
             session,
             dialect: Dialect::Postgres,
             statement_dialect: Dialect::Postgres,

@@ -145,7 +145,9 @@ pub async fn apply_temporary_write(
                     .collect(),
                 created_at_ms: Utc::now().timestamp_millis(),
             };
-            let schema = define_columns(source, Some(write))?;
+            // The metadata has the view's binding.
+            let fields = define_columns(source, Some(write))?.fields().clone();
+            let schema = Arc::new(Schema::new_with_metadata(fields, source.metadata().clone()));
             (name, TemporaryObject { schema, contents: TemporaryContents::View(view) })
         }
         (WriteAction::Insert | WriteAction::CreateTable { .. }, Some(object)) => {

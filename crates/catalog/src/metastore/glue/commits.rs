@@ -10,6 +10,7 @@ use crate::commit::{
     CatalogChange, CommitError, CommitResult, Pointer, PointerStore, StoredObject, refuse_change,
 };
 use crate::hive::create_iceberg_parameters;
+use crate::metastore::iceberg_definition::{has_new_schema, list_columns, list_statistics};
 use crate::metastore::retries::send_once;
 
 /// `UpdateTable` replaces the whole table, and refuses its other fields.
@@ -22,6 +23,15 @@ const TABLE_INPUT_KEYS: [&str; 7] = [
     "TableType",
     "Parameters",
 ];
+
+fn encode_column((field, hive_type): (&Value, String)) -> Value {
+    let parameters = json!({
+        "iceberg.field.id": field["id"].to_string(),
+        "iceberg.field.optional": (field["required"] != true).to_string(),
+        "iceberg.field.current": "true",
+    });
+    json!({"Name": field["name"], "Type": hive_type, "Parameters": parameters})
+}
 
 impl GlueCatalog {
     async fn send_change(&self, action: &str, arguments: Value) -> CommitResult {
@@ -86,6 +96,16 @@ impl PointerStore for GlueCatalog {
         table["Name"] = name.into();
         for (key, value) in create_iceberg_parameters(base, next) {
             table["Parameters"][key] = value.into();
+        }
+        for (key, value) in list_statistics(next) {
+            match value {
+                Some(value) => table["Parameters"][key] = value.into(),
+                None => _ = table["Parameters"].as_object_mut().and_then(|it| it.remove(key)),
+            }
+        }
+        let columns = &mut table["StorageDescriptor"]["Columns"];
+        if columns.get(0).is_none() || base.is_some_and(|it| has_new_schema(it, next)) {
+            *columns = list_columns(next).into_iter().map(encode_column).collect();
         }
         let Some(base) = base else {
             return self

@@ -28,6 +28,10 @@ impl Committer for RestCatalog {
         Ok(self.client.get_resource(&self.client.default_policy, &path, &[], None).await?.is_some())
     }
 
+    fn replaces_metadata_file(&self, _: &str) -> bool {
+        false
+    }
+
     async fn stage_table(&self, namespace: &str, name: &str, draft: Value) -> Result<Value> {
         let mut properties = draft["properties"].clone();
         properties["format-version"] = "2".into();

@@ -24,12 +24,15 @@ use crate::commit::{
 };
 use crate::hive::{METADATA_LOCATION_KEY, create_iceberg_parameters};
 use crate::metastore::create_service_error;
+use crate::metastore::iceberg_definition::{has_new_schema, list_columns, list_statistics};
 use crate::metastore::retries::send_once;
 
 /// A request without a reply keeps the lock for this long. No write is confirmed later than that.
 const PENDING_REQUEST_TIMEOUT: Duration = Duration::from_secs(75);
 const MAX_RESEND_COUNT: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+const STORAGE_COLUMNS: i16 = 1;
 
 /// The `InvalidOperationException` of `alter_table_with_environment_context`.
 const INVALID_OPERATION: i16 = 1;
@@ -45,6 +48,14 @@ fn check_name(name: &str) -> Result<()> {
     is_plain_name(name)
         .then_some(())
         .ok_or_else(|| Error::new(ErrorKind::InvalidParameter, message()))
+}
+
+fn encode_columns(table: &StoredObject) -> Value {
+    let columns = list_columns(table).into_iter().map(|(field, hive_type)| {
+        let name = field["name"].as_str().unwrap_or_default();
+        Value::create_struct([(1, name.into()), (2, hive_type.as_str().into())])
+    });
+    Value::create_list(TType::Struct, Vec::from_iter(columns))
 }
 
 impl ThriftCatalog {
@@ -77,10 +88,12 @@ impl ThriftCatalog {
 
     /// Replaces `base` by the result of `edit`. A task of its own holds the lock, so that it is released
     /// although this call is dropped, and not before the metastore has finished the request.
+    /// `next` is the version to which `edit` points the table, if that is another.
     async fn alter_table(
         &self,
         (namespace, name): (&str, &str),
         base: &StoredObject,
+        next: Option<&StoredObject>,
         edit: impl FnOnce(&mut Value) -> CommitResult + Send + 'static,
     ) -> CommitResult {
         if base.kind == ObjectKind::View {
@@ -89,6 +102,8 @@ impl ThriftCatalog {
         let (catalog, [namespace, name, base_url]) =
             (self.clone(), [namespace, name, &base.url].map(str::to_owned));
         let (sender, receiver) = oneshot::channel();
+        let definition =
+            next.map(|it| (it.url.clone(), encode_columns(it), has_new_schema(base, it)));
         tokio::spawn(async move {
             let lock = match catalog.acquire_lock(&namespace, &name).await {
                 Ok(lock) => lock,
@@ -103,7 +118,15 @@ impl ThriftCatalog {
             let outcome = match alteration.prepare_table(edit).await {
                 Err(error) => Err(error),
                 Ok(table) => match alteration.send_table(table.clone(), &base_url).await {
-                    Ok(reply) => convert_reply(reply),
+                    Ok(reply) => {
+                        let columns = table.get_field(TABLE_STORAGE).get_field(STORAGE_COLUMNS);
+                        if let (Ok(_), Some((url, new_columns, is_new))) = (&reply, definition)
+                            && (is_new || columns.get_elements().is_empty())
+                        {
+                            alteration.replace_columns(table, &url, new_columns).await;
+                        }
+                        convert_reply(reply)
+                    }
                     Err(error) => {
                         _ = sender.send(Err(CommitError::Uncertain(error)));
                         _ = timeout(
@@ -153,6 +176,20 @@ impl Alteration<'_> {
             (4, Value::create_struct([(1, context)])),
         ]);
         self.catalog.send_change("alter_table_with_environment_context", arguments).await
+    }
+
+    /// Gives `columns` to the committed `table`, which points to `url`. By default a metastore refuses
+    /// another type at a column's position, so the old columns go first, and the commit needs neither step.
+    async fn replace_columns(&self, mut table: Value, url: &str, columns: Value) {
+        for columns in [Value::create_list(TType::Struct, []), columns] {
+            let mut storage = table.get_field(TABLE_STORAGE).clone();
+            storage.set_field(STORAGE_COLUMNS, columns);
+            table.set_field(TABLE_STORAGE, storage);
+            let reply = self.send_table(table.clone(), url).await;
+            if let Err(error) = reply.and_then(|it| it.map_err(Exception::into_error)) {
+                return tracing::warn!(%error, "cannot update a table's columns in the metastore");
+            }
+        }
     }
 
     /// Returns once a request for `table` can no longer apply. Until then, a writer that got the lock
@@ -247,15 +284,16 @@ impl PointerStore for ThriftCatalog {
         }
         let changes = Value::create_map(create_iceberg_parameters(base, next));
         if let Some(base) = base {
+            let statistics = list_statistics(next).map(|(key, value)| (key.to_owned(), value));
             let edit = move |table: &mut Value| {
                 let mut parameters = table.get_field(TABLE_PARAMETERS).to_text_map();
-                parameters.extend(changes.to_text_map());
+                parameters.extend(changes.to_text_map().into_iter().chain(statistics));
                 let entries =
                     parameters.iter().filter_map(|(key, value)| Some((&**key, value.as_deref()?)));
                 table.set_field(TABLE_PARAMETERS, Value::create_map(entries));
                 Ok(())
             };
-            return self.alter_table((namespace, name), base, edit).await;
+            return self.alter_table((namespace, name), base, Some(next), edit).await;
         }
         check_name(name)?;
         let serde = Value::create_struct([(
@@ -263,7 +301,7 @@ impl PointerStore for ThriftCatalog {
             "org.apache.hadoop.hive.serde2.lazy.LazySimpleSerDe".into(),
         )]);
         let storage = Value::create_struct([
-            (1, Value::create_list(TType::Struct, [])),
+            (STORAGE_COLUMNS, encode_columns(next)),
             (2, next.metadata["location"].as_str().unwrap_or_default().into()),
             (3, "org.apache.hadoop.mapred.FileInputFormat".into()),
             (4, "org.apache.hadoop.mapred.FileOutputFormat".into()),
@@ -300,7 +338,7 @@ impl PointerStore for ThriftCatalog {
                     table.set_field(TABLE_NAME, new_name);
                     Ok(())
                 };
-                self.alter_table((namespace, name), base, edit).await
+                self.alter_table((namespace, name), base, None, edit).await
             }
             CatalogChange::Drop { .. } => {
                 let arguments =

@@ -11,17 +11,20 @@ use shoal_functions::trino::types::is_zoned_type;
 
 use super::computed_columns::is_computed_column;
 use super::create_stale_error;
+use super::query_types::keeps_query_type;
 use crate::bind::{Binder, BoundQuery, OutputColumn};
 use crate::dialects::Dialect;
 use crate::tables::views::PinnedView;
 use crate::types::trino::split_zoned;
-use crate::types::{Bound, FIELD_ID_KEY, Kind, SqlType, check_field_names, has_no_names};
+use crate::types::{Bound, FIELD_ID_KEY, Kind, Modifier, SqlType, check_field_names, has_no_names};
 
 impl Binder<'_> {
+    /// `has_same_dialect` tells whether the query that reads `view` is in its dialect.
     pub(super) fn project_declared_columns(
         &self,
         view: &PinnedView,
         query: BoundQuery,
+        has_same_dialect: bool,
     ) -> Result<BoundQuery> {
         let mut columns = Vec::new();
         for (index, field) in self
@@ -32,7 +35,19 @@ impl Binder<'_> {
             query.columns[index].check_not_dropped()?;
             let is_stored = query.plan.schema().field(index).metadata().contains_key(FIELD_ID_KEY)
                 && !is_computed_column(&query.plan, index);
-            let value = match query.columns[index].value.clone() {
+            let value = query.columns[index].value.clone();
+            let value = match value.sql_type.modifier {
+                Modifier::Padded(length) => {
+                    let sql_type = value.sql_type.with_modifier(Modifier::PaddedColumn(length));
+                    Bound { sql_type, ..value }
+                }
+                _ => self.typer.resolve_unknown(value)?,
+            };
+            let value = match value {
+                value if has_same_dialect && keeps_query_type(&view.definition, &value, field) => {
+                    columns.push(OutputColumn::new(field.name(), value));
+                    continue;
+                }
                 // A statement in Trino's dialect computes in the zone of the view's value.
                 value if self.typer.keeps_view_zone(&value, field) => {
                     columns
@@ -40,6 +55,7 @@ impl Binder<'_> {
                     continue;
                 }
                 value if is_zoned_type(value.get_type()) => split_zoned(value).0,
+                value if value.get_type().is_nested() => self.typer.convert_written_time(value)?,
                 value if matches!(value.get_kind(), Kind::Json | Kind::Jsonb) => {
                     self.typer.convert_to_text(value)?
                 }
@@ -56,16 +72,26 @@ impl Binder<'_> {
 
     /// Returns the index in `columns` of each column that `view` declares.
     fn match_columns(&self, view: &PinnedView, columns: &[OutputColumn]) -> Result<Vec<usize>> {
-        let names = view.definition.list_query_column_names();
+        let mut names = view.definition.list_query_column_names();
+        // In Trino's dialect, only the result has names for the columns of expressions.
+        for (index, name) in names.iter_mut().enumerate() {
+            if *name == format!("_col{index}") && columns.iter().all(|it| it.name != *name) {
+                *name = "";
+            }
+        }
         let (actual, declared) = (columns.len(), names.len());
-        let find_column = |name: &str| {
-            let indexes = columns.iter().positions(|column| self.is_same_name(&column.name, name));
-            indexes
-                .exactly_one()
-                .map_err(|_| create_stale_error(format!("it has no single column {name:?}")))
+        // Under a column list, the query's names may repeat. Equal ones are matched in order.
+        let find_column = |(index, name): (usize, &&str)| {
+            let actual = columns.iter().positions(|column| self.is_same_name(&column.name, name));
+            let declared = names.iter().positions(|it| self.is_same_name(it, name));
+            let (actual, declared) = (actual.collect_vec(), declared.collect_vec());
+            (declared.iter().position(|it| *it == index))
+                .filter(|_| actual.len() == declared.len())
+                .map(|occurrence| actual[occurrence])
+                .ok_or_else(|| create_stale_error(format!("it has no single column {name:?}")))
         };
         match view.body.has_wildcard {
-            true => names.into_iter().map(find_column).collect(),
+            true => names.iter().enumerate().map(find_column).collect(),
             false if actual == declared => Ok((0..actual).collect()),
             false => Err(create_stale_error(format!("it has {actual} columns, not {declared}"))),
         }

@@ -30,7 +30,7 @@ pub(crate) struct SourceBinding {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct SourceColumn {
-    field_id: Option<i32>,
+    pub(super) field_id: Option<i64>,
     name: String,
 }
 

@@ -1,6 +1,7 @@
 //! Views: stored queries, which are planned in place of their names.
 
 pub(crate) mod binding;
+pub(crate) mod creation;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,6 +9,7 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use shoal_core::{Error, ErrorKind, Result};
 
+use self::creation::CreationBinding;
 use crate::TableName;
 use crate::dialects::Dialect;
 use crate::parse::{ViewQuery, parse_view_query};
@@ -24,6 +26,11 @@ pub struct View {
     pub version_hash: u128,
     /// The names and types of its columns.
     pub schema: SchemaRef,
+    /// Whether `schema` stands for the query's own types, of which it can only approximate some, such as
+    /// JSON by text. Otherwise the writer has converted the columns to `schema`.
+    pub has_query_types: bool,
+    /// What its names meant at its creation, if Shoal has recorded that.
+    pub creation_binding: Option<Arc<CreationBinding>>,
     /// The Unix time at which this version was created, if it is known.
     pub created_at_ms: Option<i64>,
     /// The schema of each retained version, by its `created_at_ms`.
@@ -75,7 +82,9 @@ impl View {
 
     /// Returns the name that each column of `schema` has in the query.
     pub(crate) fn list_query_column_names(&self) -> Vec<&str> {
-        let mut recorded_names = self.query_column_names.iter().flatten();
+        let bound_names = self.creation_binding.as_ref().map(|it| &it.query_column_names);
+        let mut recorded_names =
+            bound_names.or(self.query_column_names.as_ref()).into_iter().flatten();
         self.schema
             .fields()
             .iter()
