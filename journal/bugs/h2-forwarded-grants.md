@@ -5,8 +5,8 @@ A node without `--allow-writes` forwarded `TRUNCATE`, which committed. A writabl
 
 **Cause.** The request had only the user's name, which the peer looked up in its own configuration. The client's node checked nothing before it forwarded.
 
-**Fix.** The request has the session's `Grants`, with its policies and the catalog names by which its patterns resolve. The forwarder no longer has the users, so
-nothing can look them up again. `query_result` in a statement uses those grants too. A node forwards a write only if its own check of the transaction and of
+**Fix.** The request has the session's `Grants`, with its policies and the catalog names by which its patterns resolve. The peer's own users supply only
+the limits on resources, `max_queries` among them. `query_result` in a statement uses those grants too. A node forwards a write only if its own check of the transaction and of
 `--allow-writes` has passed, and runs the write itself if the peer is read-only. A takeover never plans, so it cannot widen the decision.
 
 **Leads.** Forwarded `EXPLAIN`, describe and planning errors used the peer's grants. They share the request's encoding, and are fixed with it.

@@ -78,7 +78,7 @@ enum Request {
 }
 
 /// A [`QueryRequest`] with the grants and policies that the client's node gave it. The receiver's own
-/// users may differ, and play no part.
+/// users may differ, and supply only the limits on resources.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct EncodedRequest {
     user: String,
@@ -507,6 +507,14 @@ impl NodeService {
             Request::Submit { query_id, request } => {
                 let mut request = request.decode()?;
                 request.cancellation = self.forwarder.get_cancellation(query_id);
+                // Like the other limits on resources, `max_queries` is that of the query's driver.
+                let own_grants = self.owners.get_grants(request.session.get_user());
+                let grants = request.session.get_grants().clone();
+                let (membership, limits) =
+                    (grants.get_membership().clone(), own_grants.get_count_limits());
+                request.session = request
+                    .session
+                    .with_grants(grants.with_membership(membership, limits.to_vec()));
                 let (is_write, trace) = (request.is_catalog_write(), request.trace.clone());
                 let progress = match self.submit_forwarded(request, query_id).await {
                     // The client's node takes any other kind for a refusal.
