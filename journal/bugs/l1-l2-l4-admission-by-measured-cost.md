@@ -17,13 +17,15 @@ Three changes to the prediction had failed ([admission-by-cost.md](../admission-
 
 ## Figures
 
-On processes: the tester's scripts, unscaled, on 8 cores of a machine whose other 24 were compiling. One run each, with sampled answers equal to DuckDB's.
+On processes: the tester's scripts, unscaled, on 8 cores of a machine whose other 24 were compiling. One run each unless two figures are given, with sampled answers equal to DuckDB's.
 
 | Script | `1ef05d79` | Now |
 |---|---|---|
 | `large_shipper_admitted_at_mean_cost` | Passes on this machine. 71% answered, p99 2.9 s, at most 7.8 s. 36 of the large shipper's 69 admitted runs are late; 59% of the small shippers and 13% of the lookups are refused | 94% answered, p99 1.9 s, at most 2.7 s. The large shipper has only 5 of 182 answered; 8% of the small shippers and no lookup are refused |
-| `heavy_panel_admitted_and_late` | Fails. 98.3% answered, p99 1.3 s; 10 of the panel's 22 admitted runs are late | 98.9% answered, p99 1.3 s; none of 26 is late |
-| `cold_start_admits_late_queries` | Fails. In the first minute 85% answered, p99 5.2 s, at most 10.3 s | 92% answered, p99 2.3 s, at most 2.95 s |
+| `heavy_panel_admitted_and_late` | Fails. 98.3% answered, p99 1.3 s; 10 of the panel's 22 admitted runs are late | 98.9% answered, p99 0.9 s; none of 26 is late |
+| `lookups_refused_with_idle_cores` | Fails. 66% answered, p99 3.0 s; 18% of the lookups are refused | 95% answered, p99 1.8 s; no lookup is refused |
+| `small_shippers_refused_on_idle_cluster` | Passes on this machine. The six large queries take 8 to 9 s, and 69% of the small shippers are refused meanwhile, 4% afterwards | One of the six is answered, in 1.9 s, and no other query is refused |
+| `cold_start_admits_late_queries` | Fails. In the first minute 85 and 91% answered, p99 5.2 and 3.9 s, with 16 and 15 late | 92 and 95% answered, p99 2.3 and 1.5 s, with 0 and 1 late |
 
 Simulated, as the mean of two or three seeds: admitted p99 in ms; answered share; useful share of the threads.
 
@@ -73,6 +75,6 @@ All simulated, unless it says otherwise.
   That includes `shoal sql`, and every dashboard that a node of the analysts' pool forwards.
 - A query whose only stage is costly is accepted with its first lease.
 - A refused query is not offered to another zone. Congested links still get healthy nodes judged slow (`congested_links_get_no_node_judged_slow`).
-- Not run: three alternating runs of each script, the soak, the target cluster and 400 nodes.
+- Not run: the scripts' controls, three alternating runs of each script, the soak, the target cluster and 400 nodes.
 
 **Tests.** `load/admission_tests.rs` in the simulator, `admission/tests.rs` in the scheduler, and `python/tests/faults/test_admission.py`, which fails on `1ef05d79`.
