@@ -320,6 +320,17 @@ pub enum CatalogObject {
 }
 
 impl CatalogObject {
+    /// Makes all later scans read the present rows. Otherwise each partition of a Hive table is listed
+    /// by the first scan that needs it.
+    pub async fn pin_all_files(&self) -> Result<()> {
+        match self {
+            Self::Table(TableVersions { format: Format::Other(_, current), .. }) => {
+                current.pin_all_files().await
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns true only if both are one state of one name. It may be false for equal states.
     pub fn is_same_version(&self, other: &Self) -> bool {
         match (self, other) {

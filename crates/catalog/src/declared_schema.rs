@@ -1,5 +1,6 @@
 //! The columns that a Hive or a Delta table declares. Its files have them under their physical names.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::compute::kernels::cast_utils::{parse_decimal, string_to_datetime};
@@ -7,8 +8,8 @@ use arrow::datatypes::{DataType, Decimal128Type, Field, Schema, SchemaRef};
 use chrono::{NaiveDate, Utc};
 use datafusion::parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use rustc_hash::FxHashMap;
-use shoal_core::{Error, ErrorKind, Result};
-use shoal_scan::{Constant, MappedField, ScanSpec, get_field_id};
+use shoal_core::Result;
+use shoal_scan::{Constant, MappedField, PADDED_KEY, ScanSpec, get_field_id};
 use shoal_sql::names::COMMENT_KEY;
 
 use crate::create_unsupported_error;
@@ -16,19 +17,42 @@ use crate::iceberg::PartitionField;
 use crate::pruning::{BoundsIndexBuilder, Dimension};
 
 /// A column or a field of a struct.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct DeclaredField {
     pub name: String,
     pub physical_name: String,
     /// The ID in data files. A field without one is numbered by its position.
     pub id: Option<i32>,
     pub comment: Option<String>,
+    /// The value in the rows of a file that lacks the field, or its SQL if that cannot be evaluated.
+    pub default: Option<Result<Constant, String>>,
     pub declared_type: DeclaredType,
 }
 
-#[derive(Debug, PartialEq)]
+impl DeclaredField {
+    /// Converts the names of the field and of those below it.
+    pub(crate) fn convert_to_lowercase(&mut self) {
+        self.name = self.name.to_lowercase();
+        self.physical_name = self.physical_name.to_lowercase();
+        let mut types = vec![&mut self.declared_type];
+        while let Some(declared_type) = types.pop() {
+            match declared_type {
+                DeclaredType::Struct(fields) => {
+                    fields.iter_mut().for_each(Self::convert_to_lowercase)
+                }
+                DeclaredType::List(element) => types.push(element),
+                DeclaredType::Map(children) => types.extend(&mut **children),
+                _ => {}
+            }
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) enum DeclaredType {
     Primitive(DataType),
+    /// `char(n)`: text, which some writers pad with spaces. It is read without them.
+    Char,
     Struct(Vec<DeclaredField>),
     List(Box<Self>),
     /// The key and the value.
@@ -41,6 +65,7 @@ pub(crate) struct PartitionColumn {
     pub id: i32,
     pub physical_name: String,
     pub data_type: DataType,
+    pub is_padded: bool,
 }
 
 pub(crate) struct DeclaredSchema {
@@ -53,6 +78,8 @@ pub(crate) struct DeclaredSchema {
     has_file_ids: bool,
     /// By the ID of a column, a type in it that cannot be read.
     unsupported_types: FxHashMap<i32, String>,
+    /// The [`DeclaredField::default`] of each column that has one, by ID.
+    defaults: BTreeMap<i32, Result<Constant, String>>,
 }
 
 #[derive(Default)]
@@ -65,9 +92,10 @@ impl Converter {
     fn convert_field(&mut self, declared: &DeclaredField) -> (Field, MappedField) {
         self.last_id += 1;
         let id = declared.id.unwrap_or(self.last_id);
-        let (data_type, fields) = self.convert_type(&declared.declared_type);
-        let mut field = Field::new(&declared.name, data_type, true)
-            .with_metadata([(PARQUET_FIELD_ID_META_KEY, id.to_string())]);
+        let (mut field, MappedField { fields, .. }) =
+            self.convert_child(&declared.name, &declared.declared_type);
+        field.set_nullable(true);
+        field.metadata_mut().insert(PARQUET_FIELD_ID_META_KEY.to_owned(), id.to_string());
         if let Some(comment) = &declared.comment {
             field.metadata_mut().insert(COMMENT_KEY.to_owned(), comment.clone());
         }
@@ -78,12 +106,17 @@ impl Converter {
     fn convert_child(&mut self, name: &str, declared: &DeclaredType) -> (Field, MappedField) {
         let (data_type, fields) = self.convert_type(declared);
         let mapping = MappedField { field_id: None, names: vec![name.to_owned()], fields };
-        (Field::new(name, data_type, name != "key"), mapping)
+        let mut field = Field::new(name, data_type, name != "key");
+        if *declared == DeclaredType::Char {
+            field.metadata_mut().insert(PADDED_KEY.to_owned(), String::new());
+        }
+        (field, mapping)
     }
 
     fn convert_type(&mut self, declared: &DeclaredType) -> (DataType, Vec<MappedField>) {
         match declared {
             DeclaredType::Primitive(data_type) => (data_type.clone(), Vec::new()),
+            DeclaredType::Char => (DataType::Utf8View, Vec::new()),
             DeclaredType::Struct(children) => {
                 let (fields, mapping): (Vec<_>, _) =
                     children.iter().map(|child| self.convert_field(child)).unzip();
@@ -124,20 +157,28 @@ impl DeclaredSchema {
         }
         let find_partition_column = |name: &&str| {
             let index = columns.iter().position(|it| it.name.eq_ignore_ascii_case(name));
-            let found = index.and_then(|index| match &columns[index].declared_type {
-                DeclaredType::Primitive(data_type) => Some(PartitionColumn {
+            let is_primitive = |&index: &usize| {
+                matches!(
+                    columns[index].declared_type,
+                    DeclaredType::Primitive(_) | DeclaredType::Char
+                )
+            };
+            let found = index.filter(is_primitive).and_then(|index| {
+                Some(PartitionColumn {
                     id: mapping[index].field_id?,
                     physical_name: columns[index].physical_name.clone(),
-                    data_type: data_type.clone(),
-                }),
-                _ => None,
+                    data_type: fields[index].data_type().clone(),
+                    is_padded: columns[index].declared_type == DeclaredType::Char,
+                })
             });
             found.ok_or_else(|| {
                 let feature = format!("the partition column \"{name}\" without a primitive type");
                 create_unsupported_error(table_name, feature)
             })
         };
+        let defaults = columns.iter().zip(&mapping);
         Ok(Self {
+            defaults: defaults.filter_map(|it| it.1.field_id.zip(it.0.default.clone())).collect(),
             partition_columns: partition_names
                 .iter()
                 .map(find_partition_column)
@@ -159,6 +200,13 @@ impl DeclaredSchema {
             }
         }
         spec.is_matched_by_name = !self.has_file_ids;
+        spec.has_declared_types = true;
+        for (&id, default) in self.defaults.iter().filter(|it| ids.contains(it.0)) {
+            match default.clone() {
+                Ok(value) => drop(spec.defaults.insert(id, value)),
+                Err(sql) => drop(spec.unsupported_defaults.insert(id, sql)),
+            }
+        }
         let is_needed = |it: &&MappedField| {
             self.has_file_ids || it.field_id.is_some_and(|id| ids.contains(&id))
         };
@@ -170,14 +218,15 @@ impl DeclaredSchema {
         self.partition_columns.iter().any(|column| column.id == field_id)
     }
 
-    /// Records that all rows of `container` have the partition `values`.
-    pub(crate) fn index_partition(
+    /// Records that all rows of `container` have those of the partition `values` that are known.
+    pub(crate) fn index_partition<'a>(
         &self,
         index: &mut BoundsIndexBuilder,
         container: usize,
-        values: &[Constant],
+        values: impl Iterator<Item = Option<&'a Constant>>,
     ) {
-        for (column, value) in self.partition_columns.iter().zip(values) {
+        let columns = self.partition_columns.iter().zip(values);
+        for (column, value) in columns.filter_map(|(column, value)| Some((column, value?))) {
             PartitionField::bind_identity(column.id, &column.data_type)
                 .index_value(index, container, value);
         }
@@ -202,16 +251,13 @@ impl DeclaredSchema {
 }
 
 impl PartitionColumn {
-    /// `text` is `None` for NULL. `table_name` is for error messages.
-    pub(crate) fn parse_value(&self, table_name: &str, text: Option<&str>) -> Result<Constant> {
-        let Some(text) = text else { return Ok(Constant::Null) };
-        parse_constant(text, &self.data_type).ok_or_else(|| {
-            let Self { physical_name, data_type, .. } = self;
-            let message = format!(
-                "{table_name} has the partition {physical_name}={text}, which is not of type {data_type}"
-            );
-            Error::new(ErrorKind::Corrupt, message)
-        })
+    /// `text` is `None` for NULL. Returns `None` if it is not of the column's type.
+    pub(crate) fn parse_value(&self, text: Option<&str>) -> Option<Constant> {
+        let Some(text) = text else { return Some(Constant::Null) };
+        parse_constant(
+            if self.is_padded { text.trim_end_matches(' ') } else { text },
+            &self.data_type,
+        )
     }
 }
 

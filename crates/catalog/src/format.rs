@@ -87,6 +87,11 @@ pub(crate) trait TableFormat: Any + Send + Sync {
         true
     }
 
+    /// Lists now the files that scans would otherwise list when they first need them.
+    async fn pin_all_files(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Adds the files that may match the filters of `plan`.
     async fn plan_scan(&self, plan: &mut ScanPlan) -> Result<()>;
 }

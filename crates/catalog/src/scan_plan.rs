@@ -40,6 +40,11 @@ impl ScanPlan {
         self.missing_row_count.is_some()
     }
 
+    /// Returns the number of rows that a limit still needs.
+    pub(crate) fn get_missing_row_count(&self) -> Option<u64> {
+        self.missing_row_count
+    }
+
     /// Returns whether the files so far are certain to satisfy the limit.
     pub(crate) fn is_complete(&self) -> bool {
         self.missing_row_count == Some(0)

@@ -13,7 +13,7 @@ use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
-use shoal_core::TestSwitch;
+use shoal_core::{ErrorKind, TestSwitch};
 use shoal_scan::{RowVisibility, ScanContext, ScanSpec, TableScanExec, get_field_id};
 use shoal_sql::convert_error;
 
@@ -102,8 +102,18 @@ impl Table {
             let mut filters = ScanFilters::new(session, &[], &schema, false)?;
             filters.row_predicate = scan.get_predicate().cloned();
             let mut plan = ScanPlan::new(self.create_spec(schema.clone()), filters, Some(1));
-            let outcome = self.format.plan_scan(&mut plan).await;
-            outcome.map_err(|error| DataFusionError::External(Box::new(error)))?;
+            // A hidden partition that cannot be read must not fail the query.
+            if let Err(error) = self.format.plan_scan(&mut plan).await
+                && !matches!(
+                    error.kind,
+                    ErrorKind::Corrupt
+                        | ErrorKind::MissingFile
+                        | ErrorKind::Unsupported
+                        | ErrorKind::LimitExceeded
+                )
+            {
+                return Err(DataFusionError::External(Box::new(error)));
+            }
             plan.splits.truncate(1);
             scan = plan.build();
         }

@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 
 use crate::create_unsupported_error;
 use crate::decode_budget::ReadReservation;
+use crate::dual_formats::DeltaLogDetector;
 use crate::foreign_commits::{ForeignCommit, ForeignCommits};
 use crate::hadoop::{ForeignFiles, Listing, MetadataDirectory, MetadataFile, report_deletion};
 use crate::iceberg::{ManifestCache, TableMetadata};
@@ -61,6 +62,7 @@ struct Version {
 
 pub(crate) struct TableTracker {
     pub directory: MetadataDirectory,
+    pub delta_log: DeltaLogDetector,
     /// The peers that share listings, and the table's namespace and name.
     peers: Option<(Arc<PeerLookups>, String, String)>,
     manifests: Arc<ManifestCache>,
@@ -91,6 +93,7 @@ impl TableTracker {
         Self {
             foreign_commits: ForeignCommits::new(manifests.clone()),
             directory,
+            delta_log: DeltaLogDetector::default(),
             peers: None,
             manifests,
             runtime,

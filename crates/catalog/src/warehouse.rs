@@ -5,7 +5,7 @@ use std::future::ready;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use futures::{StreamExt, TryStreamExt, stream, try_join};
+use futures::{StreamExt, TryStreamExt, join, stream, try_join};
 use shoal_core::Result;
 use shoal_storage::Storage;
 use tokio::runtime::Handle;
@@ -13,7 +13,8 @@ use tokio::runtime::Handle;
 use crate::backend::{Backend, ObjectKind, TableState, is_valid_name};
 use crate::commit::{Committer, HadoopCommitter};
 use crate::delta::DeltaLoader;
-use crate::directory::{DirectoryLoader, ListingDepth, detect_enclosing_format};
+use crate::directory::{DirectoryLoader, detect_enclosing_format};
+use crate::dual_formats::is_delta_ahead;
 use crate::hadoop::MetadataDirectory;
 use crate::iceberg::ManifestCache;
 use crate::memory::TableCache;
@@ -80,7 +81,7 @@ impl Warehouse {
         let accept = |answer: LookupAnswer| {
             answer.confirm_state(self.directories.get_previous_directory(&url), |it| it.digest)
         };
-        let own_lookup = self.directories.load_directory(&url, ListingDepth::Descendants);
+        let own_lookup = self.directories.load_directory(&url);
         let lookup =
             self.peers.share_lookup((LookupKind::Digest, namespace, name), accept, own_lookup);
         Ok(lookup.await?.map(|it| TableState::Other(it)))
@@ -138,20 +139,36 @@ impl Warehouse {
         {
             return Ok(directory);
         }
-        if self.delta_tables.get_previous_table(&url).is_some()
-            && let Some(table) = self.confirm_delta_table(namespace, name).await?
-        {
-            return Ok(Some(table));
-        }
-        let metadata = self.get_tracker(namespace, name).pin_metadata().await?;
+        let tracker = self.get_tracker(namespace, name);
+        // The table may have been migrated in either direction, so both formats are looked up.
+        let confirm_delta_table = async {
+            match self.delta_tables.get_previous_table(&url) {
+                Some(_) => Some(self.confirm_delta_table(namespace, name).await),
+                None => None,
+            }
+        };
+        let has_delta_log = async {
+            match self.delta_tables.get_previous_table(&url) {
+                Some(_) => Ok(true),
+                None => tracker.delta_log.has_log(&self.storage, &url).await,
+            }
+        };
+        let (metadata, delta_table, has_delta_log) =
+            join!(tracker.pin_metadata(), confirm_delta_table, has_delta_log);
+        let metadata = metadata?;
         self.trackers
             .set_memory_bytes(&url, metadata.as_ref().map_or(0, |it| it.get_memory_bytes()));
-        match metadata {
-            Some(metadata) => Ok(Some(TableState::Iceberg(metadata))),
-            None => match self.delta_tables.load_table(&url).await? {
-                Some(table) => Ok(Some(TableState::Other(table))),
-                None => self.load_directory(namespace, name).await,
-            },
+        if let Some(metadata) = metadata
+            && !(has_delta_log? && is_delta_ahead(&self.storage, &url, &metadata).await?)
+        {
+            return Ok(Some(TableState::Iceberg(metadata)));
+        }
+        if let Some(table) = delta_table.transpose()?.flatten() {
+            return Ok(Some(table));
+        }
+        match self.delta_tables.load_table(&url).await? {
+            Some(table) => Ok(Some(TableState::Other(table))),
+            None => self.load_directory(namespace, name).await,
         }
     }
 }
@@ -190,10 +207,7 @@ impl Backend for Warehouse {
             LookupKind::Digest => {
                 let url = self.format_table_url(namespace, name);
                 LookupAnswer::Digest(
-                    self.directories
-                        .load_directory(&url, ListingDepth::Descendants)
-                        .await?
-                        .map(|it| it.digest),
+                    self.directories.load_directory(&url).await?.map(|it| it.digest),
                 )
             }
         })

@@ -175,6 +175,8 @@ define_error_kinds! {
     Shutdown = "57P01",
     /// The query lost its driver and did not finish in time, or lost too many drivers.
     DriverLost = "57P02",
+    /// One of the catalogs of a listing did not answer. Unlike [`Self::Unavailable`], no node retries it.
+    IncompleteListing = "58000",
     /// The object store, a catalog or a peer did not answer.
     Unavailable = "58030",
     /// A file that a table references does not exist.

@@ -1,19 +1,18 @@
 //! The entry points, which also enforce a session's grants.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::future::ready;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use arrow::record_batch::RecordBatch;
 use async_trait::async_trait;
 use datafusion::scalar::ScalarValue;
-use futures::future::{BoxFuture, join_all};
+use futures::future::{BoxFuture, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shoal_core::{AccountLease, Error, ErrorKind, Result, qualify_namespace};
 use shoal_sql::{Description, Query, Session, TEMPORARY_NAMESPACE, convert_error};
@@ -28,12 +27,6 @@ use crate::{Backends, SettingChange};
 const MAX_CONCURRENT_SCHEMA_LOADS: usize = 32;
 const MAX_CONCURRENT_NAMESPACE_LOOKUPS: usize = 32;
 
-/// A listing may cost a request per table, and one `\d` is several queries. So the listing of a
-/// lake with at least this many tables is reused for [`LISTING_LIFETIME`].
-const MIN_CACHED_TABLE_COUNT: usize = 256;
-const LISTING_LIFETIME: Duration = Duration::from_secs(10);
-
-type Listing = Vec<TableEntry>;
 type DetailLoad<'a, T> = BoxFuture<'a, Result<Option<T>>>;
 
 /// A table in a listing.
@@ -142,8 +135,6 @@ impl CatalogResult {
 pub struct SystemCatalog {
     pub(crate) source: Arc<dyn MetadataSource>,
     pub(crate) backends: Arc<Backends>,
-    /// By catalog.
-    cached_listings: Mutex<HashMap<Option<String>, (Instant, Listing)>>,
     limiter: Arc<dyn QueryLimiter>,
     lanes: Lanes,
 }
@@ -155,8 +146,7 @@ impl SystemCatalog {
         backends: Arc<Backends>,
         limiter: Arc<dyn QueryLimiter>,
     ) -> Arc<Self> {
-        let (cached_listings, lanes) = Default::default();
-        Arc::new(Self { source, backends, cached_listings, limiter, lanes })
+        Arc::new(Self { source, backends, limiter, lanes: Lanes::default() })
     }
 
     /// Returns the namespaces that the user of `session` may see in its catalog, in order.
@@ -213,18 +203,9 @@ impl SystemCatalog {
     /// Returns the tables that the user of `session` may read in its catalog, in order.
     pub async fn list_tables(&self, session: &Session) -> Result<Vec<TableEntry>> {
         let (catalog, grants) = (session.get_catalog(), session.get_grants());
-        let key = catalog.map(str::to_owned);
-        let cached = self.cached_listings.lock().get(&key).cloned();
-        let mut tables = match cached.filter(|(time, _)| time.elapsed() < LISTING_LIFETIME) {
-            Some((_, tables)) => tables,
-            None if !grants.can_list_catalog(catalog) => Vec::new(),
-            None => {
-                let tables = self.source.list_tables(catalog).await?;
-                if tables.len() >= MIN_CACHED_TABLE_COUNT {
-                    self.cached_listings.lock().insert(key, (Instant::now(), tables.clone()));
-                }
-                tables
-            }
+        let mut tables = match grants.can_list_catalog(catalog) {
+            true => self.source.list_tables(catalog).await?,
+            false => Vec::new(),
         };
         tables.retain(|table| grants.can_read_table(&table.qualify_namespace(), &table.name));
         let virtual_tables =
@@ -244,12 +225,14 @@ impl SystemCatalog {
 
     /// Returns the schema of each of `tables`, which come from [`Self::list_tables`].
     ///
-    /// A table that was dropped, is forbidden or corrupt, or needs an unsupported feature has no
-    /// columns, so that it does not hide the others.
+    /// A table that was dropped has no columns. Unless the client asked for exactly these tables
+    /// (`are_named`), neither has one that is forbidden or corrupt, or needs an unsupported feature, so
+    /// that it does not hide the others.
     pub async fn load_schemas(
         &self,
         session: &Session,
         tables: Vec<TableEntry>,
+        are_named: bool,
     ) -> Result<Vec<SchemaRef>> {
         let loads = tables.iter().map(|table| match table.is_temporary() {
             true => {
@@ -259,7 +242,7 @@ impl SystemCatalog {
             false => self.source.load_schema(table),
         });
         let loads = tables.iter().zip(loads).collect();
-        let schemas = self.collect_details(loads).await?.into_iter();
+        let schemas = self.collect_details(loads, are_named).await?.into_iter();
         Ok(schemas.map(|schema| schema.unwrap_or_else(|| Arc::new(Schema::empty()))).collect())
     }
 
@@ -275,7 +258,7 @@ impl SystemCatalog {
             false => self.source.load_view_text(view),
         });
         let loads = views.iter().copied().zip(loads).collect();
-        self.collect_details(loads).await
+        self.collect_details(loads, false).await
     }
 
     /// Returns the result of each of `loads`, or `None` after an error that describes only its table.
@@ -283,12 +266,22 @@ impl SystemCatalog {
     async fn collect_details<T>(
         &self,
         loads: Vec<(&TableEntry, DetailLoad<'_, T>)>,
+        are_named: bool,
     ) -> Result<Vec<Option<T>>> {
         use ErrorKind::{
             Corrupt, LimitExceeded, MissingFile, PermissionDenied, UndefinedTable, Unsupported,
         };
-        let table_error_kinds =
-            [Corrupt, LimitExceeded, MissingFile, PermissionDenied, UndefinedTable, Unsupported];
+        let table_error_kinds: &[_] = match are_named {
+            true => &[UndefinedTable],
+            false => &[
+                Corrupt,
+                LimitExceeded,
+                MissingFile,
+                PermissionDenied,
+                UndefinedTable,
+                Unsupported,
+            ],
+        };
         let (tables, loads): (Vec<_>, Vec<_>) = loads.into_iter().unzip();
         let mut results = stream::iter(loads).buffered(MAX_CONCURRENT_SCHEMA_LOADS);
         let (mut details, mut denying_catalogs) = (Vec::new(), BTreeSet::new());
@@ -390,8 +383,7 @@ impl SystemCatalog {
     }
 }
 
-/// Joins the results of `list` for a copy of `session` in each of the catalogs `names`. One that is
-/// unavailable is omitted, unless all are.
+/// Joins the results of `list` for a copy of `session` in each of the catalogs `names`.
 pub async fn list_catalogs<T, F: Future<Output = Result<Vec<T>>>>(
     session: &Session,
     names: Vec<&str>,
@@ -401,11 +393,16 @@ pub async fn list_catalogs<T, F: Future<Output = Result<Vec<T>>>>(
     for name in names {
         listings.push(list(session.with_catalog(session.resolve_catalog(name)?)));
     }
-    let mut outcomes = join_all(listings).await;
-    if outcomes.iter().any(Result::is_ok) {
-        outcomes.retain(|it| !it.as_ref().is_err_and(|error| error.kind.is_transient()));
-    }
-    outcomes.into_iter().flatten_ok().collect()
+    let has_several = listings.len() > 1;
+    let listings = try_join_all(listings).await.map_err(|error| match error.kind {
+        ErrorKind::Unavailable if has_several => {
+            let message =
+                format!("{}; filter the listing by catalog to see the others", error.message);
+            Error::new(ErrorKind::IncompleteListing, message)
+        }
+        _ => error,
+    })?;
+    Ok(listings.into_iter().flatten().collect())
 }
 
 async fn apply_run_time<T>(timeout: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {

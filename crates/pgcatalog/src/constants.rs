@@ -10,11 +10,16 @@ use datafusion::scalar::ScalarValue;
 use datafusion::sql::sqlparser::ast::{self, Expr};
 use shoal_traversal::visit_expressions;
 
+/// A longer string is no table's name, even with escapes.
+const MAX_NAME_BYTES: usize = 512;
+
 #[derive(Default)]
 pub(crate) struct Constants {
     integers: HashSet<i64>,
     /// Only the strings that may contain the name of a metadata table, without backslashes.
     names: Vec<String>,
+    /// The last part of each string that may be a qualified name, without backslashes and quotes.
+    last_parts: HashSet<String>,
 }
 
 impl Constants {
@@ -35,8 +40,15 @@ impl Constants {
         self.integers.contains(&oid) || self.names.iter().any(|text| text.contains(name))
     }
 
+    /// Returns whether a constant is exactly `name` or `oid`.
+    pub(crate) fn names_table(&self, name: &str, oid: i64) -> bool {
+        self.integers.contains(&oid) || self.last_parts.contains(name)
+    }
+
     fn add_text(&mut self, text: &str) {
         self.integers.extend(text.parse::<i64>());
+        let last_part = text.rsplit('.').next().filter(|it| it.len() <= MAX_NAME_BYTES);
+        self.last_parts.extend(last_part.map(|it| it.replace(['\\', '"'], "")));
         self.names.extend(text.contains('$').then(|| text.replace('\\', "")));
     }
 }

@@ -338,7 +338,11 @@ impl TrinoTable {
             RowKind::Column => {
                 let schemas = self
                     .catalog
-                    .load_schemas(&self.session, tables.iter().copied().cloned().collect())
+                    .load_schemas(
+                        &self.session,
+                        tables.iter().copied().cloned().collect(),
+                        tables.len() == 1,
+                    )
                     .await?;
                 let mut columns = Vec::new();
                 for ((entry, table), schema) in entries.iter().zip(tables).zip(schemas) {

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, Int64Array, ListArray, MapArray, StructArray, new_null_array,
+    Array, ArrayRef, AsArray, Int64Array, ListArray, MapArray, StringViewArray, StructArray,
+    new_null_array,
 };
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{
@@ -41,6 +42,8 @@ pub(crate) enum Conversion {
     Julian(HybridCalendar),
     /// An instant that stands for its local time in the zone of this name.
     LocalTime(Arc<str>),
+    /// Text without its trailing spaces.
+    Trimmed,
     Struct(Vec<Source>),
     List(Box<Conversion>),
     /// The conversions of the key and of the value.
@@ -116,6 +119,13 @@ impl Converter<'_> {
                 let offsets = map.offsets().clone();
                 Arc::new(MapArray::try_new(field.clone(), offsets, entries, nulls(), *is_sorted)?)
             }
+            (Conversion::Trimmed, DataType::Utf8View) => {
+                let texts = convert_primitive(array, target)?;
+                let texts = texts.as_string_view().iter();
+                Arc::new(StringViewArray::from_iter(
+                    texts.map(|it| Some(it?.trim_end_matches(' '))),
+                ))
+            }
             (Conversion::LocalTime(zone_name), _) => {
                 convert_to_local_times(&convert_primitive(array, target)?, zone_name)?
             }
@@ -154,9 +164,10 @@ impl Converter<'_> {
 pub(crate) fn report_failed_conversion(field: &Field, cause: &ArrowError) -> ParquetError {
     let (name, data_type) = (field.name(), field.data_type());
     match cause {
-        ArrowError::NotYetImplemented(_) => ParquetError::NYI(format!(
-            "an integer of column \"{name}\" has no exact value as a double, which it is in other files"
-        )),
+        // These quote no value.
+        ArrowError::NotYetImplemented(cause) => {
+            ParquetError::NYI(format!("column \"{name}\": {cause}"))
+        }
         _ => ParquetError::General(format!(
             "a stored, partition or default value of column \"{name}\" is not valid for type {data_type}"
         )),
@@ -226,9 +237,9 @@ fn check_exact_doubles(integers: &ArrayRef) -> Result<()> {
     let integers = cast_checked(integers, &DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0))?;
     let mut values = integers.as_primitive::<Decimal128Type>().iter().flatten();
     match values.find(|&value| value as f64 as i128 != value) {
-        Some(value) => Err(ArrowError::NotYetImplemented(format!(
-            "the integer {value} has no exact value as a double, which its column is in other files"
-        ))),
+        Some(_) => Err(ArrowError::NotYetImplemented(
+            "an integer has no exact value as a double, which it is in other files".to_owned(),
+        )),
         None => Ok(()),
     }
 }

@@ -45,6 +45,10 @@ pub(crate) struct Footer {
     pub(crate) row_count: u64,
     /// The real size of the file, once a response has shown it.
     pub(crate) file_size: OnceCell<u64>,
+    /// The end of all that the footer refers to, plus its own length. Most files have this size.
+    pub(crate) derived_file_size: u64,
+    /// The total size of the column chunks.
+    pub(crate) chunk_bytes: u64,
     pub(crate) memory_bytes: usize,
 }
 
@@ -281,8 +285,13 @@ fn decode_footer(context: &ScanContext, encoded: &[u8]) -> Result<Footer, Parque
         row_group_positions.push(row_count);
         row_count = row_count.saturating_add(row_group.num_rows() as u64);
     }
+    let chunks = || row_groups.iter().flat_map(RowGroupMetaData::columns);
+    let chunk_bytes = chunks().map(|it| it.compressed_size() as u64).fold(0, u64::saturating_add);
+    let content_end = chunks().map(find_chunk_end).max().unwrap_or_default();
     let metadata = builder.set_row_groups(row_groups).build();
     Ok(Footer {
+        derived_file_size: content_end.saturating_add((encoded.len() + FOOTER_SIZE) as u64),
+        chunk_bytes,
         schema,
         memory_bytes: metadata.memory_size(),
         metadata,
@@ -291,6 +300,20 @@ fn decode_footer(context: &ScanContext, encoded: &[u8]) -> Result<Footer, Parque
         row_count,
         file_size: OnceCell::new(),
     })
+}
+
+/// Returns the end of `column`, of its page indexes or of its Bloom filter, whichever is last.
+fn find_chunk_end(column: &ColumnChunkMetaData) -> u64 {
+    let ranges = [
+        column.column_index_offset().zip(column.column_index_length()),
+        column.offset_index_offset().zip(column.offset_index_length()),
+        column.bloom_filter_offset().zip(column.bloom_filter_length()),
+    ];
+    let ends = ranges
+        .into_iter()
+        .flatten()
+        .map(|(start, length)| start.saturating_add(length.into()) as u64);
+    ends.fold(get_chunk_range(column).end, u64::max)
 }
 
 /// Repairs and validates the ranges of `row_group`, and returns the offset of its first byte.

@@ -53,10 +53,17 @@ impl HybridCalendar {
                 .is_some_and(|it| it || get_value(key).is_some())
         };
         let has_int64_timestamps = is_spark_legacy([3, 0], "org.apache.spark.legacyDateTime");
+        // Hive before 3.1 adds no key, and has only the hybrid calendar.
+        let is_early_hive = metadata.schema().name() == "hive_schema"
+            && metadata.created_by().is_some_and(|it| it.starts_with("parquet-mr version "))
+            && metadata.key_value_metadata().is_none_or(Vec::is_empty);
         Self {
-            has_dates: has_int64_timestamps || get_value("writer.date.proleptic") == Some("false"),
+            has_dates: has_int64_timestamps
+                || is_early_hive
+                || get_value("writer.date.proleptic") == Some("false"),
             has_int64_timestamps,
-            has_int96_timestamps: is_spark_legacy([3, 1], "org.apache.spark.legacyINT96"),
+            has_int96_timestamps: is_early_hive
+                || is_spark_legacy([3, 1], "org.apache.spark.legacyINT96"),
             zone_name: get_value("org.apache.spark.timeZone").map(Arc::from),
             is_before_java_24: is_spark_before(FIRST_SPARK_AFTER_JAVA_21) == Some(true),
             int96_zone_name: get_writer_zone(metadata).map(Arc::from),

@@ -108,7 +108,8 @@ pub use segment::{RowOrigin, Segment};
 pub use sharing::WeakMap;
 pub use sort_bound::SortBound;
 pub use spec::{
-    MappedField, POSITION_FIELD_ID, RowVisibility, ScanSpec, contains_field_id, get_field_id,
+    MappedField, PADDED_KEY, POSITION_FIELD_ID, RowVisibility, ScanSpec, contains_field_id,
+    get_field_id,
 };
 pub use split::Split;
 pub use struct_fields::narrow_struct_columns;

@@ -10,9 +10,6 @@ use crate::{ScanContext, ScanSpec, Split, get_field_id};
 
 /// Fails if the file of `split` is not the one that the table's metadata describes. Returns an error
 /// that applies only if [`check_file_size`] confirms it, if there is one.
-///
-/// The file's size alone is no evidence, nor are those of its columns: some writers record wrong ones,
-/// and they also change if the same rows are encoded again.
 pub(crate) fn check_footer(
     spec: &ScanSpec,
     split: &Split,
@@ -27,7 +24,29 @@ pub(crate) fn check_footer(
         );
         return Err(create_corrupt_error(&split.url, cause));
     }
-    check_column_bounds(spec, split, footer, projection)
+    Ok(check_column_bounds(spec, split, footer, projection)?
+        .or_else(|| compare_sizes(spec, split, footer)))
+}
+
+/// Returns an error if `footer` suggests another size than the table's metadata records. Some writers of
+/// Iceberg record a wrong size, so there the sizes of the columns must differ too. Both differ in valid
+/// tables whose files were encoded again without field IDs, to be read by a name mapping.
+fn compare_sizes(spec: &ScanSpec, split: &Split, footer: &Footer) -> Option<Error> {
+    // A listing, which gives the entity tag, has the real size.
+    let is_size_reliable = spec.has_declared_types && split.e_tag.is_none();
+    let has_ids = footer.schema.fields.iter().any(|it| get_field_id(it).is_some());
+    let column_sizes = split.column_sizes.filter(|_| has_ids || spec.name_mapping.is_empty());
+    let has_other_columns = column_sizes.is_some_and(|(column_count, byte_count)| {
+        column_count as usize == footer.schema.descriptor.num_columns()
+            && byte_count != footer.chunk_bytes
+    });
+    (footer.derived_file_size != split.file_size && (is_size_reliable || has_other_columns)).then(|| {
+        let cause = format!(
+            "it was overwritten: its size is not the {} bytes that the table's metadata records",
+            split.file_size
+        );
+        create_corrupt_error(&split.url, cause)
+    })
 }
 
 /// Fails with `error` if the file of `split` has another size than its manifest records. It sends at

@@ -86,6 +86,7 @@ impl ColumnSource {
         let spec = ScanSpec {
             name_mapping: spec.name_mapping.clone(),
             is_matched_by_name: spec.is_matched_by_name,
+            has_declared_types: spec.has_declared_types,
             name_mapping_conflict: spec.name_mapping_conflict.clone(),
             defaults: spec.defaults.clone(),
             ..ScanSpec::new(&spec.table_name, Arc::new(Schema::new([field.clone()])))

@@ -10,7 +10,7 @@ use parquet::errors::{ParquetError, Result};
 
 use crate::conversion::{Conversion, Source, is_convertible, is_mergeable};
 use crate::file_schema::FileSchema;
-use crate::{MappedField, ScanSpec, get_field_id};
+use crate::{MappedField, PADDED_KEY, ScanSpec, get_field_id};
 
 /// How a scan reads the files that have one schema and the same identity partition fields.
 pub(crate) struct Projection {
@@ -69,11 +69,21 @@ impl Projection {
                 file_schema: &file_schema,
                 uses_names,
                 is_matched_by_name: spec.is_matched_by_name,
+                has_declared_types: spec.has_declared_types,
                 constant_ids: &constant_ids,
                 column_indices: Vec::new(),
             };
             matcher.check_ordinal(field, &children)?;
             let source = matcher.match_fields(slice::from_ref(field), &children)?.remove(0);
+            if let Source::Absent { field_id: Some(id) } = &source
+                && let Some(sql) =
+                    spec.unsupported_defaults.get(id).filter(|_| !constant_ids.contains(id))
+            {
+                return Err(ParquetError::NYI(format!(
+                    "it lacks the column \"{}\", whose default (EXISTS_DEFAULT) is {sql}",
+                    field.name()
+                )));
+            }
             let mut column_indices = matcher.column_indices;
             column_indices.sort_unstable();
             column_indices.dedup();
@@ -175,6 +185,7 @@ struct Matcher<'a> {
     /// Whether neither the file nor a name mapping provides IDs.
     uses_names: bool,
     is_matched_by_name: bool,
+    has_declared_types: bool,
     constant_ids: &'a [i32],
     column_indices: Vec<usize>,
 }
@@ -235,7 +246,7 @@ impl Matcher<'_> {
     }
 
     fn is_iceberg_field(&self, target: &Field) -> bool {
-        !self.is_matched_by_name && get_field_id(target).is_some()
+        !self.has_declared_types && get_field_id(target).is_some()
     }
 
     /// Selects at least one Parquet column of `file`.
@@ -285,9 +296,10 @@ impl Matcher<'_> {
                 self.column_indices.push(file.column_index);
                 let FileSchema { descriptor, calendar, .. } = self.file_schema;
                 let physical_type = descriptor.column(file.column_index).physical_type();
-                let is_declared_instant = self.is_matched_by_name
+                let is_declared_instant = self.has_declared_types
                     && matches!(target_type, DataType::Timestamp(_, Some(_)));
                 match &calendar.int96_zone_name {
+                    _ if target.metadata().contains_key(PADDED_KEY) => Conversion::Trimmed,
                     // Iceberg's readers and bounds take the values of an imported file as stored.
                     _ if self.is_iceberg_field(target) => Conversion::Primitive,
                     Some(name) if physical_type == PhysicalType::INT96 && !is_declared_instant => {

@@ -116,7 +116,7 @@ impl RowGroupStatistics<'_> {
             Source::File { conversion: Conversion::Julian(calendar), .. } => {
                 calendar.convert_bounds(&values).ok()
             }
-            Source::File { conversion: Conversion::LocalTime(_), .. } => None,
+            Source::File { conversion: Conversion::LocalTime(_) | Conversion::Trimmed, .. } => None,
             _ => Some(values),
         }
     }

@@ -12,10 +12,13 @@ use crate::{Constant, DeleteGroup};
 
 /// Increase it whenever a field takes other values from the same file: the disk cache outlives
 /// an upgrade.
-const CONVERSION_VERSION: u8 = 2;
+const CONVERSION_VERSION: u8 = 3;
 
 /// Iceberg's field ID for a row's position in its file. A scan computes the column that has it.
 pub const POSITION_FIELD_ID: i32 = 2147483645;
+
+/// The metadata key of a text field whose trailing spaces a scan removes.
+pub const PADDED_KEY: &str = "shoal.padded";
 
 /// The columns that a scan produces, and the rules that find them in a data file.
 ///
@@ -38,10 +41,15 @@ pub struct ScanSpec {
     /// Whether the IDs in files are ignored, as in Hive and Delta Lake. `name_mapping` then gives all IDs,
     /// whatever the case of a name, and needs only the entries of `schema`.
     pub is_matched_by_name: bool,
+    /// Whether the table is of Hive or Delta Lake, which widen more types than Iceberg, and convert the
+    /// hybrid calendar.
+    pub has_declared_types: bool,
     /// How `name_mapping` contradicts the table's schema. A file that needs it is then refused.
     pub name_mapping_conflict: Option<String>,
     /// Iceberg's `initial-default` values, by field ID.
     pub defaults: BTreeMap<i32, Constant>,
+    /// The SQL of the defaults that cannot be evaluated, by field ID. A file that needs one is refused.
+    pub unsupported_defaults: BTreeMap<i32, String>,
     /// The delete files that splits refer to by index.
     pub delete_groups: Vec<DeleteGroup>,
     /// The table's location and `write.data.path`, if the scan has delete files.
@@ -77,8 +85,10 @@ impl ScanSpec {
             schema,
             name_mapping: Vec::new(),
             is_matched_by_name: false,
+            has_declared_types: false,
             name_mapping_conflict: None,
             defaults: BTreeMap::new(),
+            unsupported_defaults: BTreeMap::new(),
             delete_groups: Vec::new(),
             table_directories: Vec::new(),
             pruning_field_ids: BTreeSet::new(),
@@ -93,9 +103,16 @@ impl ScanSpec {
         if self.is_matched_by_name {
             let field_id = get_field_id(field);
             let entry = self.name_mapping.iter().find(|it| it.field_id == field_id);
-            return compute_hash(("by name", CONVERSION_VERSION, field, entry));
+            let default = field_id.and_then(|id| self.defaults.get(&id));
+            return compute_hash(("by name", CONVERSION_VERSION, field, entry, default));
         }
-        compute_hash((CONVERSION_VERSION, field, &self.name_mapping, &self.defaults))
+        compute_hash((
+            CONVERSION_VERSION,
+            field,
+            &self.name_mapping,
+            &self.defaults,
+            self.has_declared_types,
+        ))
     }
 }
 

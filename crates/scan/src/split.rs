@@ -43,6 +43,8 @@ pub struct Split {
     pub row_count: u64,
     /// The whole file's row count, if the table's metadata has one that can be trusted.
     pub file_row_count: Option<u64>,
+    /// The number and the total bytes of the file's Parquet columns, if the table's metadata has them.
+    pub column_sizes: Option<(u32, u64)>,
     /// The least and greatest value of some integer, date and time columns according to the table's
     /// metadata, by field ID. They are compared with the footer's.
     pub column_bounds: Box<[(i32, i64, i64)]>,
@@ -66,6 +68,7 @@ impl Split {
             range: 0..file_size,
             row_count,
             file_row_count: None,
+            column_sizes: None,
             column_bounds: Box::default(),
             constants: Vec::new(),
             e_tag: None,

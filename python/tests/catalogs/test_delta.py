@@ -354,11 +354,13 @@ def test_commit_to_a_table_of_100_000_files_costs_only_its_entries(lake):
     write_deltalake(directory, pa.table({"id": [-1], "day": [0]}), partition_by=["day"])
 
     def create_add(value: int, exists: bool = False) -> dict:
+        path, size = directory / f"{value}.parquet", 500
         if exists:
-            pq.write_table(pa.table({"id": [value]}), directory / f"{value}.parquet")
+            pq.write_table(pa.table({"id": [value]}), path)
+            size = path.stat().st_size
         bounds = {"minValues": {"id": value}, "maxValues": {"id": value}, "nullCount": {"id": 0}}
         add = {"path": f"{value}.parquet", "partitionValues": {"day": str(value // 1000)}}
-        add |= {"size": 500, "modificationTime": value, "dataChange": True}
+        add |= {"size": size, "modificationTime": value, "dataChange": True}
         return {"add": add | {"stats": json.dumps({"numRecords": 1, **bounds})}}
 
     lake.commit_actions("large", [create_add(it, it == 777) for it in range(file_count)])

@@ -24,6 +24,7 @@ from pyiceberg.types import StringType
 from thrift.protocol.TBinaryProtocol import TBinaryProtocol
 from thrift.transport.TSocket import TSocket
 from thrift.transport.TTransport import TBufferedTransport
+from trino.exceptions import TrinoQueryError
 
 from shoal_check.cluster import find_free_address
 from support.local_nodes import LocalNodes, connect_postgres, run_query
@@ -241,6 +242,83 @@ def test_spark_tables_that_hive_cannot_read(hive):
     hive.compare_with_spark("SELECT * FROM db.bucketed")
 
 
+def test_spark_table_that_hive_cannot_read_has_its_declared_columns_and_partitions(hive):
+    hive.run_spark(
+        f"""CREATE TABLE db.local_times (zip STRING, id BIGINT, time TIMESTAMP_NTZ) USING parquet
+        PARTITIONED BY (zip) LOCATION '{hive.directory / "local_times"}'"""
+    )
+    hive.compare_with_spark("SELECT * FROM db.local_times")
+    for change in [
+        f"ALTER TABLE db.local_times ADD PARTITION (zip = '1') LOCATION '{hive.directory / 'one'}'",
+        "INSERT INTO db.local_times VALUES (1, NULL, '1'), (2, NULL, '9999'), (3, NULL, '10115')",
+        "ALTER TABLE db.local_times DROP PARTITION (zip = '10115')",
+        "ALTER TABLE db.local_times ADD COLUMNS (weight INT)",
+    ]:
+        hive.run_spark(change)
+    hive.compare_with_spark("SELECT *, zip || 'x' FROM db.local_times")
+
+
+def test_columns_that_spark_adds_have_their_types_and_defaults(hive):
+    hive.run_spark("CREATE TABLE db.extended USING parquet AS SELECT 1 AS Id")
+    hive.run_spark(
+        r"""ALTER TABLE db.extended ADD COLUMNS (count BIGINT DEFAULT 7,
+        note STRING DEFAULT 'it\'s', price DECIMAL(9, 2) DEFAULT 1.5,
+        day DATE DEFAULT DATE '2026-01-02', flag BOOLEAN DEFAULT true,
+        ratio DOUBLE DEFAULT 0.25, absent INT DEFAULT NULL)"""
+    )
+    hive.compare_with_spark("SELECT * FROM db.extended WHERE count = 7")
+    hive.run_spark("ALTER TABLE db.extended ADD COLUMNS (time TIMESTAMP_NTZ)")
+    hive.run_spark("INSERT INTO db.extended (id, time) VALUES (2, TIMESTAMP_NTZ '2026-01-01')")
+    hive.compare_with_spark("SELECT id, * FROM db.extended")
+    hive.run_spark("ALTER TABLE db.extended ADD COLUMNS (tags ARRAY<INT> DEFAULT array(1))")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="EXISTS_DEFAULT"):
+        hive.run_query("SELECT tags FROM db.extended")
+    hive.run_spark("TRUNCATE TABLE db.extended")
+    hive.run_spark("INSERT INTO db.extended (id) VALUES (3)")
+    hive.compare_with_spark("SELECT tags FROM db.extended")
+
+
+@pytest.mark.parametrize("clause", ["STORED AS PARQUET", "USING parquet"])
+def test_char_values_are_not_padded(hive, clause):
+    name = f"db.ports_{clause[0].lower()}"
+    hive.run_spark(
+        f"""CREATE TABLE {name} (code CHAR(5), codes ARRAY<CHAR(5)>, region CHAR(5)) {clause}
+        PARTITIONED BY (region)"""
+    )
+    hive.run_spark(f"INSERT INTO {name} VALUES ('HAM', array('a'), 'eu'), ('SGSIN', NULL, 'asia')")
+    for condition in ["code = 'HAM'", "region = 'eu'", "code <= 'HAM'", "codes = ARRAY['a']"]:
+        assert hive.run_query(f"SELECT * FROM {name} WHERE {condition}") == [("HAM", ["a"], "eu")]
+
+
+def test_spark_options_that_select_files_are_refused_by_name(hive):
+    directory = hive.directory / "selected"
+    directory.mkdir()
+    for name, options, feature in [
+        ("recursive", f"path '{directory}', recursivefilelookup 'true'", "recursiveFileLookup"),
+        ("filtered", f"path '{directory}', pathGlobFilter 'final_*'", "pathGlobFilter"),
+        ("pattern", f"path '{directory}/final_*'", "glob"),
+    ]:
+        pq.write_table(pa.table({"id": [1]}), directory / f"final_{name}")
+        hive.run_spark(f"CREATE TABLE db.{name} (id BIGINT) USING parquet OPTIONS ({options})")
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match=feature):
+            hive.run_query(f"SELECT * FROM db.{name}")
+    hive.run_spark("CREATE TABLE db.folded (id INT, name STRING COLLATE UTF8_LCASE) USING parquet")
+    assert hive.run_query("SELECT id FROM db.folded") == []
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="UTF8_LCASE"):
+        hive.run_query("SELECT name FROM db.folded")
+
+
+def test_early_dates_of_hives_own_writer_keep_their_fields(hive):
+    hive.run_spark("CREATE TABLE db.early (day DATE, time TIMESTAMP) STORED AS PARQUET")
+    hive.run_spark("SET spark.sql.hive.convertMetastoreParquet = false")
+    try:
+        hive.run_spark("INSERT INTO db.early VALUES (DATE '0001-01-01', TIMESTAMP '1500-01-01')")
+    finally:
+        hive.run_spark("RESET spark.sql.hive.convertMetastoreParquet")
+    rows = hive.run_query("SELECT day::text, time::text FROM db.early")
+    assert rows == [("0001-01-01", "1500-01-01 00:00:00")]
+
+
 def test_delta_table_is_read_through_its_log(hive):
     directory = hive.directory / "changes"
     serde = ttypes.SerDeInfo(parameters={"path": directory.as_uri()})
@@ -322,6 +400,8 @@ def test_unreadable_tables_are_refused_by_name(hive):
     assert hive.run_query("SELECT * FROM db.mixed WHERE n = 1") == []
     sql = "SELECT table_name FROM information_schema.columns WHERE table_schema = 'db'"
     assert ("unions",) in hive.run_query(sql)
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="ORC"):
+        hive.run_query(f"{sql} AND table_name = 'orc_table'")
     assert {("orc_table",), ("hive_view",)} < set(hive.run_query("SHOW TABLES FROM db"))
 
 
@@ -358,7 +438,9 @@ def test_node_starts_beside_a_metastore_that_closes_connections(binary_directory
             with pytest.raises(psycopg.errors.IoError, match="get_table_req at thrift://"):
                 run_query(node, "SELECT id FROM hive.db.t")
             sql = "SELECT table_cat FROM system.jdbc.tables WHERE table_schem = 'db'"
-            assert fetch_rows(connect_trino(node), sql) == [["shoal"]]
+            with pytest.raises(TrinoQueryError, match="thrift://"):
+                fetch_rows(connect_trino(node), sql)
+            assert fetch_rows(connect_trino(node), f"{sql} AND table_cat = 'shoal'") == [["shoal"]]
         finally:
             with socket.create_connection(listener.getsockname()) as connection:
                 connection.sendall(b"stop")

@@ -173,7 +173,7 @@ def test_types_that_differ_between_files_widen(warehouse, name, values, expected
     [
         ([1, "a"], r"1\.parquet, which cannot be merged"),
         ([NOON, datetime(2024, 3, 1)], "cannot be merged"),
-        ([0.5, 2**53 + 1], r"1\.parquet: .*9007199254740993 has no exact value"),
+        ([0.5, 2**53 + 1], r"1\.parquet: .*an integer has no exact value"),
     ],
 )
 def test_types_that_do_not_widen_refuse_only_their_column(warehouse, name, values, message):

@@ -93,7 +93,6 @@ def test_lookup_lists_few_files_of_another_catalog_and_finds_its_commit(history)
         (history.directory / format_foreign_name(version)).touch()
     history.write_version(RETAINED_VERSIONS[-1], format_foreign_name(RETAINED_VERSIONS[-1]))
     history.write_version(RETAINED_VERSIONS[-1])
-    # A lookup has three requests. The pages of the background listing may overlap it.
     assert history.measure_lookup() <= 5
     history.write_version(10_601, format_foreign_name(10_601))
     with pytest.raises(FeatureNotSupported, match=format_foreign_name(10_601)):
@@ -116,6 +115,20 @@ def test_first_lookup_finds_a_commit_of_another_catalog_among_many_manifests(his
     for version in versions:
         history.write_version(version, format_foreign_name(version))
     with pytest.raises(FeatureNotSupported, match=format_foreign_name(versions[-1])):
+        history.query_version()
+
+
+@pytest.mark.parametrize(("known_version", "version"), [(1, 5000), (20_000, 100_000)])
+def test_later_lookup_finds_any_commit_of_another_catalog_among_many_manifests(
+    history, known_version, version
+):
+    history.write_version(known_version, format_foreign_name(known_version))
+    history.write_version(known_version)
+    for index in range(3000):
+        (history.directory / f"{index % 10}{index:07x}-m0.avro").touch()
+    assert [history.query_version() for _ in range(3)] == [known_version] * 3
+    history.write_version(version, format_foreign_name(version))
+    with pytest.raises(FeatureNotSupported, match=format_foreign_name(version)):
         history.query_version()
 
 

@@ -11,6 +11,7 @@ from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
 from pathlib import Path
 from time import sleep
+from unittest.mock import patch
 
 import psycopg
 import pyarrow as pa
@@ -20,6 +21,7 @@ import requests
 from psycopg.errors import DataCorrupted, FeatureNotSupported, InvalidParameterValue
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.exceptions import CommitFailedException
+from pyiceberg.io.pyarrow import DataFileStatistics
 from pyiceberg.manifest import write_manifest_list
 from pyiceberg.table import Table
 
@@ -85,8 +87,13 @@ def test_iceberg_nanoseconds_are_pruned_in_microseconds_and_deleted_exactly(ware
     table = warehouse.create_table(name, pa.schema({"at": pa.int64()}))
     if name == "by_partition":
         table.update_spec().add_identity("at").commit()
-    for value in NANOSECONDS:
-        table.append(pa.table({"at": [value]}))
+    serialize = DataFileStatistics.to_serialized_dict
+    # The files are replaced below, which their recorded column sizes would reveal.
+    with patch.object(
+        DataFileStatistics, "to_serialized_dict", lambda it: serialize(it) | {"column_sizes": {}}
+    ):
+        for value in NANOSECONDS:
+            table.append(pa.table({"at": [value]}))
     for path in map(get_path, list_data_urls(table)):
         rows = create_nanosecond_rows(pq.ParquetFile(path).read()["at"].to_pylist())
         other = pa.field("other", pa.int64(), metadata={"PARQUET:field_id": "9"})

@@ -1,7 +1,7 @@
-"""The assumptions of docs/tables.md: pairs of histories that leave identical bytes.
+"""Faults that no reader can detect: pairs of histories that leave identical bytes.
 
 Each history returns its right answer. No reader can give both, so Shoal gives that of the history
-in which the assumption holds, or refuses the table if that history is as likely as the other.
+without the fault, or refuses the table if that history is as likely as the other.
 """
 
 import random

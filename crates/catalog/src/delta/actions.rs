@@ -13,8 +13,9 @@ use shoal_scan::{Constant, DeleteFile, Deletes};
 use url::Url;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
-use super::engine::{KERNEL_ROOT, LogEngine, resolve_path};
+use super::engine::{KERNEL_ROOT, LogEngine};
 use super::index::{DataFile, IndexedFile};
+use super::paths::resolve_path;
 use super::statistics::index_statistics;
 use crate::declared_schema::DeclaredSchema;
 use crate::pruning::BoundsIndexBuilder;
@@ -97,7 +98,7 @@ impl ActionDecoder<'_> {
             let row_count = statistics
                 .and_then(|it| index_statistics(&mut bounds, container, it, self.declared));
             let file = self.decode_file(&columns, row, row_count)?;
-            self.declared.index_partition(&mut bounds, container, &file.partition);
+            self.declared.index_partition(&mut bounds, container, file.partition.iter().map(Some));
             files.push(file);
         }
         let bounds = Arc::new(bounds.build());
@@ -135,7 +136,10 @@ impl ActionDecoder<'_> {
         let size = size.ok_or_else(|| self.report_invalid_field("size"))?;
         let modified_at = columns.find_number("modificationTime", row).unwrap_or_default();
         let partition = (self.declared.partition_columns.iter()).map(|it| {
-            it.parse_value(table_url, columns.find_partition_value(&it.physical_name, row))
+            // The error omits the value, which the user's policy may hide.
+            it.parse_value(columns.find_partition_value(&it.physical_name, row)).ok_or_else(|| {
+                self.report_invalid_field(&format!("partition value of \"{}\"", it.physical_name))
+            })
         });
         let partition = partition.collect::<Result<Box<[Constant]>>>()?;
         let vector = columns.find_column("deletionVector", row).and_then(|it| it.as_struct_opt());

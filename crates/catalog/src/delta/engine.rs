@@ -24,13 +24,13 @@ use delta_kernel::{
 use futures::future::try_join_all;
 use object_store::ObjectMeta;
 use parking_lot::Mutex;
-use percent_encoding::percent_decode_str;
 use rustc_hash::FxHashMap;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_storage::Storage;
 use url::Url;
 
 use super::log::{LOG_DIRECTORY, list_log};
+use super::paths::{normalize_paths, resolve_path};
 use crate::create_unsupported_error;
 
 /// The kernel's URL of every table. Shoal's URLs have no escapes, so its parser would misread some.
@@ -52,22 +52,6 @@ struct State {
     files: Mutex<(FxHashMap<Url, Bytes>, u64)>,
     /// The kernel reports it only as text.
     storage_error: Mutex<Option<Error>>,
-}
-
-/// Returns the URL of the file at `path`, a URI that may be relative to `table_url`.
-pub(super) fn resolve_path(table_url: &str, path: &str) -> String {
-    let path = path.strip_prefix(KERNEL_ROOT).unwrap_or(path);
-    let decoded = percent_decode_str(path).decode_utf8_lossy();
-    let has_scheme =
-        path.split_once(":/").is_some_and(|it| it.0.bytes().all(|it| it.is_ascii_alphanumeric()));
-    match (path.starts_with('/'), table_url.split_once("://")) {
-        _ if has_scheme => decoded.into_owned(),
-        (true, Some((scheme, rest))) => {
-            format!("{scheme}://{}{decoded}", rest.split('/').next().unwrap_or_default())
-        }
-        (true, None) => decoded.into_owned(),
-        (false, _) => format!("{table_url}/{decoded}"),
-    }
 }
 
 impl LogEngine {
@@ -97,10 +81,12 @@ impl LogEngine {
         if let Some(error) = self.0.storage_error.lock().take() {
             return error;
         }
-        let text = error.to_string().replace(KERNEL_ROOT, &format!("{url}/"));
+        let text = error.to_string();
         // A backtrace may follow.
-        let cause = text.lines().next().unwrap_or_default();
-        let folded = cause.to_lowercase();
+        let line = text.lines().next().unwrap_or_default();
+        let cause = line.replace(KERNEL_ROOT, &format!("{url}/"));
+        // The storage layer's own text follows this, with the table's URL.
+        let folded = line.split("File not found").next().unwrap_or_default().to_lowercase();
         match ["unsupported", "not supported", "catalog-managed"]
             .iter()
             .any(|it| folded.contains(it))
@@ -276,14 +262,15 @@ impl JsonHandler for LogEngine {
     ) -> KernelResult<FileDataReadResultIterator> {
         let json_schema = Arc::new(json_arrow_schema(&schema)?);
         let order = Arc::new(build_json_reorder_indices(&schema)?);
+        let table_url: Arc<str> = self.get_table_url().into();
         Ok(self.decode_files(files, move |bytes, location| {
+            let table_url = table_url.clone();
             let reader = ReaderBuilder::new(json_schema.clone()).with_coerce_primitive(true);
             let (batches, order) = (reader.build(std::io::Cursor::new(bytes))?, order.clone());
-            Ok(Box::new(
-                batches.map(move |batch| {
-                    Ok(Box::new(fixup_json_read(batch?, &order, &location)?) as _)
-                }),
-            ))
+            Ok(Box::new(batches.map(move |batch| {
+                let batch = normalize_paths(&table_url, batch?)?;
+                Ok(Box::new(fixup_json_read(batch, &order, &location)?) as _)
+            })))
         }))
     }
 
@@ -304,7 +291,9 @@ impl ParquetHandler for LogEngine {
         schema: SchemaRef,
         _: Option<PredicateRef>,
     ) -> KernelResult<FileDataReadResultIterator> {
+        let table_url: Arc<str> = self.get_table_url().into();
         Ok(self.decode_files(files, move |bytes, location| {
+            let table_url = table_url.clone();
             let metadata = ArrowReaderMetadata::load(&bytes, reader_options())?;
             let ((order, mask), schema) = (parquet_read_plan(&schema, &metadata)?, schema.clone());
             let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(bytes, metadata);
@@ -312,7 +301,7 @@ impl ParquetHandler for LogEngine {
                 mask.into_iter().fold(reader, |it, mask| it.with_projection(mask)).build()?;
             Ok(Box::new(batches.map(move |batch| {
                 Ok(Box::new(fixup_parquet_read(
-                    batch?,
+                    normalize_paths(&table_url, batch?)?,
                     &order,
                     None,
                     Some(&location),

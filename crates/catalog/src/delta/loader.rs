@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::column_history::list_column_history;
 use super::engine::{KERNEL_ROOT, LogEngine};
-use super::log::{format_version, has_log, list_log, parse_version};
+use super::log::{format_version, has_log, list_log, list_version, parse_version};
 use super::snapshot::DeltaSnapshot;
 use crate::format::{ColumnIds, TableFormat, TableSource};
 use crate::iceberg::ManifestCache;
@@ -267,6 +267,10 @@ impl TableSource for DeltaTable {
         };
         let table_id = self.current.kernel.table_configuration().metadata().id().to_owned();
         let key = (self.url.clone(), table_id, number);
-        Ok(Some(self.shared.snapshots.get_or_insert_async(&key, Box::pin(load)).await?))
+        // A restore from a backup lets another commit take the same version.
+        let files = list_version(&self.shared.storage, &self.url, number).await?;
+        self.shared.snapshots.remove_if(&key, |snapshot| !files.contains(&snapshot.anchor));
+        let load = Box::pin(load);
+        Ok(Some(self.shared.snapshots.get_or_insert_async(&key, load).await?))
     }
 }

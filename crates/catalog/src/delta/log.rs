@@ -17,7 +17,7 @@ pub(super) fn format_version(version: u64) -> String {
 }
 
 /// Returns the version of a commit or a checkpoint.
-pub(super) fn parse_version(file: &ObjectMeta) -> Option<u64> {
+pub(crate) fn parse_version(file: &ObjectMeta) -> Option<u64> {
     let (version, suffix) = file.location.filename()?.split_at_checked(VERSION_LENGTH)?;
     let is_checkpoint = suffix.starts_with(".checkpoint.")
         && (suffix.ends_with(".parquet") || suffix.ends_with(".json"));
@@ -41,7 +41,7 @@ async fn list_range(
 }
 
 /// Returns the files of versions whose names sort after `start`, in order.
-pub(super) async fn list_log(
+pub(crate) async fn list_log(
     storage: &Storage,
     table_url: &str,
     start: &str,
@@ -51,8 +51,20 @@ pub(super) async fn list_log(
     list_range(storage, table_url, ListRange { start_after, ..ListRange::default() }).await
 }
 
+/// Returns the commit and the checkpoint files of `version`, in order.
+pub(super) async fn list_version(
+    storage: &Storage,
+    table_url: &str,
+    version: u64,
+) -> Result<Vec<ObjectMeta>> {
+    let range = ListRange { prefix: format_version(version), ..ListRange::default() };
+    let mut files = list_range(storage, table_url, range).await?;
+    files.retain(|it| parse_version(it) == Some(version));
+    Ok(files)
+}
+
 /// Returns whether the directory at `table_url` has a log with a version, from one page of its listing.
-pub(super) async fn has_log(storage: &Storage, table_url: &str) -> Result<bool> {
+pub(crate) async fn has_log(storage: &Storage, table_url: &str) -> Result<bool> {
     let range = ListRange {
         prefix: "0".to_owned(),
         first_page_size: Some(8),

@@ -10,8 +10,10 @@ mod engine;
 mod index;
 mod loader;
 mod log;
+mod paths;
 mod schema;
 mod snapshot;
 mod statistics;
 
 pub(crate) use self::loader::DeltaLoader;
+pub(crate) use self::log::{has_log, list_log, parse_version};

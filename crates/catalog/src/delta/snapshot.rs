@@ -13,9 +13,10 @@ use shoal_scan::{DamagedFiles, Split, get_field_id};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::actions::ActionDecoder;
-use super::engine::{LogEngine, resolve_path};
+use super::engine::LogEngine;
 use super::index::{FileIndex, IndexedFile};
 use super::log::{format_version, parse_version};
+use super::paths::resolve_path;
 use super::schema::{check_features, convert_schema, has_same_schema};
 use crate::declared_schema::DeclaredSchema;
 use crate::format::{FieldIds, TableFormat, derive_column_id, map_field_ids};

@@ -2,11 +2,11 @@
 
 use std::borrow::Cow;
 
-use arrow::datatypes::{DataType, Fields};
+use arrow::datatypes::{DataType, Field, Fields};
 use rustc_hash::FxHashMap;
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use shoal_scan::{Constant, MappedField};
+use shoal_scan::{Constant, MappedField, PADDED_KEY};
 
 use crate::declared_schema::{DeclaredSchema, parse_constant};
 use crate::pruning::{Bounds, BoundsIndexBuilder, Dimension, Key, KeyRange, encode_constant};
@@ -38,12 +38,16 @@ pub(super) fn index_statistics(
     let statistics: FileStatistics = serde_json::from_str(json).ok()?;
     let objects = [statistics.min_values, statistics.max_values, statistics.null_count];
     visit_fields(declared.schema.fields(), &declared.mapping, objects, &mut |id,
-                                                                             data_type,
+                                                                             field,
                                                                              [
         min,
         max,
         null_count,
     ]| {
+        let data_type = field.data_type();
+        // The bounds of a `char(n)` are those of its padded values.
+        let range = decode_range(min, max, data_type)
+            .filter(|_| !field.metadata().contains_key(PADDED_KEY));
         // The partition value is exact.
         if !declared.is_partitioned_by(id) {
             let null_count = null_count.and_then(|it| it.get().parse::<u64>().ok());
@@ -52,7 +56,7 @@ pub(super) fn index_statistics(
                     Bounds::ALL_NULL
                 }
                 _ => Bounds {
-                    range: decode_range(min, max, data_type).unwrap_or(KeyRange::FULL),
+                    range: range.unwrap_or(KeyRange::FULL),
                     may_contain_null: null_count != Some(0),
                     may_contain_nan: data_type.is_floating(),
                 },
@@ -68,7 +72,7 @@ fn visit_fields<'a>(
     fields: &Fields,
     mapping: &[MappedField],
     objects: [Option<&'a RawValue>; 3],
-    visit: &mut impl FnMut(i32, &DataType, [Option<&'a RawValue>; 3]),
+    visit: &mut impl FnMut(i32, &Field, [Option<&'a RawValue>; 3]),
 ) {
     let objects = objects.map(|it| {
         it.and_then(|it| serde_json::from_str::<Values>(it.get()).ok()).unwrap_or_default()
@@ -80,7 +84,7 @@ fn visit_fields<'a>(
         match (field.data_type(), entry.field_id) {
             _ if values.iter().all(Option::is_none) => {}
             (DataType::Struct(children), _) => visit_fields(children, &entry.fields, values, visit),
-            (data_type, Some(id)) if !data_type.is_nested() => visit(id, data_type, values),
+            (data_type, Some(id)) if !data_type.is_nested() => visit(id, field, values),
             _ => {}
         }
     }

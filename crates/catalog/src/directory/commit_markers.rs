@@ -52,7 +52,7 @@ impl CommitReader {
 
     /// Returns the files of `listing` that its markers do not exclude.
     pub(super) async fn select_committed_files(&self, listing: Listing) -> Result<Vec<ListedFile>> {
-        let Listing { mut files, commit_markers } = listing;
+        let Listing { mut files, commit_markers, .. } = listing;
         if commit_markers.is_empty() {
             return Ok(files);
         }

@@ -3,6 +3,8 @@
 use std::time::{Duration, Instant};
 
 use futures::try_join;
+use itertools::Itertools;
+use object_store::path::Path;
 use object_store::{ListResult, ObjectMeta};
 use rustc_hash::FxHashSet;
 use shoal_core::{Error, ErrorKind, Result};
@@ -45,11 +47,27 @@ impl ListingDepth {
 pub(super) struct Listing {
     pub files: Vec<ListedFile>,
     pub commit_markers: Vec<ListedFile>,
+    /// Whether there is any object, including the ignored ones.
+    pub has_objects: bool,
 }
 
-/// Fails if the listing does not show whether a Spark job has finished, and the job makes no progress.
-pub(super) async fn list_directory(storage: &Storage, url: &str) -> Result<Listing> {
-    let (mut listing, mut stalled_files) = list_files(storage, url).await?;
+/// `is_declared_parquet` is true if a metastore says that the files below `url` are Parquet.
+pub(super) async fn list_directory(
+    storage: &Storage,
+    url: &str,
+    is_declared_parquet: bool,
+) -> Result<Listing> {
+    let list = || list_files(storage, url, is_declared_parquet);
+    wait_for_jobs(url, list().await?, list).await
+}
+
+/// Calls `list` until each job of `stalled_files` has made progress, and returns the last listing. Fails
+/// if one makes none, because the listing then does not show whether it has finished.
+pub(super) async fn wait_for_jobs<T, F: Future<Output = Result<(T, Vec<(String, u64)>)>>>(
+    url: &str,
+    (mut listing, mut stalled_files): (T, Vec<(String, u64)>),
+    list: impl Fn() -> F,
+) -> Result<T> {
     // It is measured before a listing, which may itself take longer than the timeout.
     let (started_at, mut waited_time) = (Instant::now(), Duration::ZERO);
     while let Some((path, size)) = stalled_files.iter().max_by_key(|(_, size)| size) {
@@ -64,7 +82,7 @@ pub(super) async fn list_directory(storage: &Storage, url: &str) -> Result<Listi
         }
         tokio::time::sleep(TASK_COMMIT_POLL_INTERVAL.max(waited_time / 10)).await;
         waited_time = started_at.elapsed();
-        let (latest_listing, latest_files) = list_files(storage, url).await?;
+        let (latest_listing, latest_files) = list().await?;
         listing = latest_listing;
         stalled_files = select_stalled_files(&stalled_files, &latest_files);
     }
@@ -84,7 +102,11 @@ fn select_stalled_files(
 }
 
 /// Lists `url` once. Also returns the `ambiguous_files` of its pending jobs.
-async fn list_files(storage: &Storage, url: &str) -> Result<(Listing, Vec<(String, u64)>)> {
+async fn list_files(
+    storage: &Storage,
+    url: &str,
+    is_declared_parquet: bool,
+) -> Result<(Listing, Vec<(String, u64)>)> {
     metrics::counter!("shoal_catalog_directory_listings_total").increment(1);
     let (_, directory) = storage.resolve(url)?;
     let (mut files, mut commit_markers) = (Vec::new(), Vec::new());
@@ -92,16 +114,23 @@ async fn list_files(storage: &Storage, url: &str) -> Result<(Listing, Vec<(Strin
     // Polars and DataFusion write `a.parquet` to a local disk as `a.parquet#1`, and then rename it.
     objects.extend(numbered.into_iter().filter(|it| !it.location.as_ref().contains(".parquet#")));
     objects.sort_by(|left, right| left.location.cmp(&right.location));
-    let paths = Vec::from_iter(objects.iter().filter_map(|object| {
-        let path = object.location.as_ref().strip_prefix(directory.as_ref())?;
-        Some((path.strip_prefix('/')?, object))
-    }));
-    let PendingJobs { uuids: pending_jobs, ambiguous_files } = list_pending_jobs(&paths);
+    let paths = Vec::from_iter(
+        objects.iter().filter_map(|it| Some((strip_directory(it, &directory)?, it))),
+    );
+    let sizes = Vec::from_iter(paths.iter().map(|(path, object)| (*path, object.size)));
+    let PendingJobs { uuids: pending_jobs, ambiguous_files } =
+        list_pending_jobs(&sizes, FxHashSet::default());
+    let has_objects = !paths.is_empty();
     let is_pending = |name| {
         !pending_jobs.is_empty() && find_uuid(name).is_some_and(|it| pending_jobs.contains(it))
     };
     for (path, object) in paths {
-        if let Some(format) = detect_format_in_path(path) {
+        // A declared table may have data files in a subdirectory called `metadata`.
+        let checked_path = match is_declared_parquet && !path.contains(".metadata.json") {
+            true => &path.split('/').filter(|it| *it != "metadata").join("/"),
+            false => path,
+        };
+        if let Some(format) = detect_format_in_path(checked_path) {
             return Err(create_unsupported_error(url, format));
         }
         let (directories, name) = path.rsplit_once('/').unwrap_or(("", path));
@@ -118,7 +147,13 @@ async fn list_files(storage: &Storage, url: &str) -> Result<(Listing, Vec<(Strin
         let message = format!("{url} has {} files; the limit is {MAX_FILE_COUNT}", files.len());
         return Err(Error::new(ErrorKind::LimitExceeded, message));
     }
-    Ok((Listing { files, commit_markers }, ambiguous_files))
+    Ok((Listing { files, commit_markers, has_objects }, ambiguous_files))
+}
+
+/// Returns the path of `object` relative to `directory`, which may be the root of a bucket.
+pub(super) fn strip_directory<'a>(object: &'a ObjectMeta, directory: &Path) -> Option<&'a str> {
+    let path = object.location.as_ref().strip_prefix(directory.as_ref())?;
+    if directory.is_root() { Some(path) } else { path.strip_prefix('/') }
 }
 
 /// An empty object is a marker unless it is named like a data file. A listing drops the final slash

@@ -11,7 +11,7 @@ use shoal_storage::Storage;
 use tokio::runtime::Handle;
 
 use super::commit_markers::CommitReader;
-use super::listing::{ListingDepth, has_data_children, list_directory};
+use super::listing::{has_data_children, list_directory};
 use super::table_formats::detect_enclosing_format;
 use super::{Directory, ListedFile};
 use crate::decode_budget::DecodeBudget;
@@ -19,9 +19,9 @@ use crate::memory::{MemoryCache, create_cache};
 use crate::shared_lookup::SharedLookup;
 use crate::{create_unsupported_error, run_decoder};
 
-const MAX_CONCURRENT_FOOTER_READS: usize = 64;
+pub(super) const MAX_CONCURRENT_FOOTER_READS: usize = 64;
 /// Commit markers get one part in this many of the memory.
-const MARKER_MEMORY_DIVISOR: u64 = 8;
+pub(super) const MARKER_MEMORY_DIVISOR: u64 = 8;
 
 pub(crate) struct DirectoryLoader {
     storage: Storage,
@@ -33,9 +33,9 @@ pub(crate) struct DirectoryLoader {
     /// Whether each URL is `<warehouse>/<namespace>/<table>`.
     is_warehouse: bool,
     /// The latest listing of each directory, by URL.
-    previous: MemoryCache<(String, ListingDepth), Directory>,
+    previous: MemoryCache<String, Directory>,
     /// By URL. Concurrent listings of a large directory would each take its whole size in memory.
-    lookups: WeakMap<(String, ListingDepth), SharedLookup<Option<Arc<Directory>>>>,
+    lookups: WeakMap<String, SharedLookup<Option<Arc<Directory>>>>,
 }
 
 impl DirectoryLoader {
@@ -63,7 +63,7 @@ impl DirectoryLoader {
 
     /// Returns what the latest lookup of `url` found. It may be stale.
     pub(crate) fn get_previous_directory(&self, url: &str) -> Option<Arc<Directory>> {
-        self.previous.get(&(url.to_owned(), ListingDepth::Descendants))
+        self.previous.get(url)
     }
 
     /// Returns whether `url` looks like a directory of Parquet files.
@@ -72,20 +72,13 @@ impl DirectoryLoader {
     }
 
     /// Pins the files below `url`. Returns `None` if there are none.
-    pub(crate) async fn load_directory(
-        &self,
-        url: &str,
-        depth: ListingDepth,
-    ) -> Result<Option<Arc<Directory>>> {
-        let key = (url.to_owned(), depth);
+    pub(crate) async fn load_directory(&self, url: &str) -> Result<Option<Arc<Directory>>> {
+        let key = url.to_owned();
         self.lookups.get_or_create(key.clone()).run_lookup(|_| self.update_directory(key)).await
     }
 
-    async fn update_directory(
-        &self,
-        key: (String, ListingDepth),
-    ) -> Result<Option<Arc<Directory>>> {
-        let outcome = self.refresh_directory(&key.0, key.1, self.previous.get(&key)).await;
+    async fn update_directory(&self, key: String) -> Result<Option<Arc<Directory>>> {
+        let outcome = self.refresh_directory(&key, self.previous.get(&key)).await;
         match &outcome {
             Ok(Some(directory)) => self.previous.insert(key, directory.clone()),
             _ => drop(self.previous.remove(&key)),
@@ -96,13 +89,9 @@ impl DirectoryLoader {
     async fn refresh_directory(
         &self,
         url: &str,
-        depth: ListingDepth,
         previous: Option<Arc<Directory>>,
     ) -> Result<Option<Arc<Directory>>> {
-        let mut listing = list_directory(&self.storage, url).await?;
-        for files in [&mut listing.files, &mut listing.commit_markers] {
-            files.retain(|file| depth.includes_path(&file.url[url.len() + 1..]));
-        }
+        let listing = list_directory(&self.storage, url, false).await?;
         let listed = self.commits.select_committed_files(listing).await?;
         if listed.is_empty() {
             return Ok(None);
@@ -146,11 +135,7 @@ impl DirectoryLoader {
     }
 
     async fn read_summary(&self, url: &str, file: &ListedFile) -> Result<FileSummary> {
-        let reserve_memory = |memory_bytes| self.budget.reserve_memory(memory_bytes);
-        let mut split = file.create_split(0);
-        // The storage layer then limits the reads of all subdirectories as those of one table.
-        split.table_name = Some(url.into());
-        let summary = self.footers.read_file_summary(&split, reserve_memory).await?;
+        let summary = file.read_summary(url, &self.footers, &self.budget).await?;
         // These remain of a dropped table, or precede the first commit of a new one.
         if file.url[url.len()..].starts_with("/data/")
             && summary.fields.iter().any(|field| get_field_id(field).is_some())

@@ -7,11 +7,13 @@ mod commit_markers;
 mod conflicts;
 mod listing;
 mod loader;
+mod locations;
 mod partition_values;
 mod partitions;
 mod pending_jobs;
 mod schema;
 mod table_formats;
+mod table_jobs;
 
 use std::hash::Hash;
 use std::num::NonZeroU64;
@@ -23,17 +25,20 @@ use datafusion::common::Statistics;
 use datafusion::logical_expr::LogicalPlan;
 use object_store::ObjectMeta;
 use shoal_core::Result;
-use shoal_scan::{Constant, FileSummary, MappedField, Split, get_field_id};
+use shoal_scan::{Constant, FileSummary, MappedField, ScanContext, Split, get_field_id};
 use shoal_storage::get_e_tag;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use self::conflicts::{FieldConflict, find_unit_conflicts};
 pub(crate) use self::listing::ListingDepth;
 pub(crate) use self::loader::DirectoryLoader;
+pub(crate) use self::locations::{LocationFiles, LocationLoader};
 pub(crate) use self::partition_values::NULL_MARKER;
 use self::partitions::{PartitionColumn, parse_partitions};
 use self::schema::{MergedField, merge_schemas, select_aliased_fields};
 pub(crate) use self::table_formats::detect_enclosing_format;
+pub(crate) use self::table_jobs::JobFiles;
+use crate::decode_budget::DecodeBudget;
 use crate::file_groups::{assign_groups, weigh_file};
 use crate::format::{TableFormat, TableSource};
 use crate::iceberg::PartitionField;
@@ -47,7 +52,7 @@ const MEAN_RUN_LENGTH: u64 = 64;
 
 /// One version of a Parquet file.
 #[derive(Clone, PartialEq, Eq, Hash)]
-struct ListedFile {
+pub(crate) struct ListedFile {
     url: Arc<str>,
     size: u64,
     e_tag: Option<Arc<str>>,
@@ -65,6 +70,29 @@ impl ListedFile {
     /// Returns the URL of the file's directory, and the file's name.
     fn split_url(&self) -> (&str, &str) {
         self.url.rsplit_once('/').unwrap_or_default()
+    }
+
+    /// Returns the UUID of the Spark job that wrote the file.
+    pub(crate) fn find_job_uuid(&self) -> Option<&str> {
+        pending_jobs::find_job_uuid(&self.url)
+    }
+
+    fn compute_digest(&self) -> u128 {
+        let mut hasher = Xxh3Default::new();
+        self.hash(&mut hasher);
+        hasher.digest128()
+    }
+
+    /// Reads the footer. The file is in the directory `url`.
+    async fn read_summary(
+        &self,
+        url: &str,
+        footers: &ScanContext,
+        budget: &DecodeBudget,
+    ) -> Result<FileSummary> {
+        // The storage layer then limits the reads of all subdirectories as those of one table.
+        let split = Split { table_name: Some(url.into()), ..self.create_split(0) };
+        footers.read_file_summary(&split, |memory_bytes| budget.reserve_memory(memory_bytes)).await
     }
 
     fn create_split(&self, row_count: u64) -> Split {
@@ -103,14 +131,15 @@ pub(crate) struct Directory {
 
 impl Directory {
     fn new(url: &str, files: Vec<(ListedFile, FileSummary)>) -> Result<Self> {
-        let create_file = |(listed, summary): (ListedFile, _)| DataFile {
+        let group_ids =
+            assign_group_ids(&Vec::from_iter(files.iter().map(|it| (&it.0, it.1.row_count))));
+        let create_file = |((listed, summary), group_id): ((ListedFile, _), _)| DataFile {
             split_offsets: compute_split_offsets(listed.size, &[]),
             listed,
             summary,
-            group_id: None,
+            group_id,
         };
-        let mut files: Vec<_> = files.into_iter().map(create_file).collect();
-        files.chunk_by_mut(is_same_run).for_each(group_files);
+        let files: Vec<_> = files.into_iter().zip(group_ids).map(create_file).collect();
         let stored_columns = merge_schemas(&files)?;
         let partitions = parse_partitions(url, &files, &stored_columns)?;
         let (mut fields, mut name_mapping, mut conflicts) = (Vec::new(), Vec::new(), Vec::new());
@@ -149,12 +178,8 @@ impl Directory {
         })
     }
 
-    pub(crate) fn get_file_count(&self) -> usize {
-        self.files.len()
-    }
-
     /// Returns a whole file without constants, and the offsets at which to divide it.
-    pub(crate) fn get_file(&self, index: usize) -> (Split, &[u64]) {
+    fn get_file(&self, index: usize) -> (Split, &[u64]) {
         let DataFile { listed, summary, split_offsets, group_id } = &self.files[index];
         (Split { group_id: *group_id, ..listed.create_split(summary.row_count) }, split_offsets)
     }
@@ -231,18 +256,20 @@ impl TableFormat for Directory {
     }
 }
 
+/// Returns the group of each of `files`, which come with their row counts.
+///
 /// A directory has no commits. Runs that end where a URL's hash says take their role, so that a new
 /// file regroups only its neighbours.
-fn is_same_run(previous: &DataFile, next: &DataFile) -> bool {
-    previous.listed.split_url().0 == next.listed.split_url().0
-        && !xxh3_64(next.listed.url.as_bytes()).is_multiple_of(MEAN_RUN_LENGTH)
-}
-
-fn group_files(run: &mut [DataFile]) {
-    let weights =
-        Vec::from_iter(run.iter().map(|it| weigh_file(it.listed.size, it.summary.row_count)));
-    let group_ids = assign_groups(&run[0].listed.url, 0, &run[0].listed.url, &weights);
-    run.iter_mut().zip(group_ids).for_each(|(file, group_id)| file.group_id = group_id);
+fn assign_group_ids(files: &[(&ListedFile, u64)]) -> Vec<Option<NonZeroU64>> {
+    let runs = files.chunk_by(|(previous, _), (next, _)| {
+        previous.split_url().0 == next.split_url().0
+            && !xxh3_64(next.url.as_bytes()).is_multiple_of(MEAN_RUN_LENGTH)
+    });
+    let group_run = |run: &[(&ListedFile, u64)]| {
+        let weights = Vec::from_iter(run.iter().map(|(file, count)| weigh_file(file.size, *count)));
+        Vec::from_iter(assign_groups(&run[0].0.url, 0, &run[0].0.url, &weights))
+    };
+    runs.flat_map(group_run).collect()
 }
 
 impl MemorySize for Directory {

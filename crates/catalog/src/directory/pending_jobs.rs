@@ -6,11 +6,10 @@
 //!
 //! `_SUCCESS` is no evidence: it does not name its job, and a copy changes all modification times.
 
-use object_store::ObjectMeta;
 use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_scan::find_uuid;
 
-const TEMPORARY_DIRECTORY: &str = "_temporary/";
+pub(super) const TEMPORARY_DIRECTORY: &str = "_temporary/";
 
 /// The jobs that have moved some of their files, and have others in `_temporary`.
 #[derive(Default)]
@@ -24,7 +23,7 @@ pub(super) struct PendingJobs<'a> {
 /// A data file below `_temporary`.
 struct TemporaryFile<'a> {
     path: &'a str,
-    object: &'a ObjectMeta,
+    size: u64,
     job_uuid: &'a str,
     /// Ends in `_temporary/<n>/task_…/` or `_temporary/<n>/_temporary/attempt_…/`.
     attempt_directory: &'a str,
@@ -34,25 +33,27 @@ struct TemporaryFile<'a> {
     destination: String,
 }
 
-/// `objects` have their paths relative to the table's directory, and are sorted by them.
-pub(super) fn list_pending_jobs<'a>(objects: &[(&'a str, &'a ObjectMeta)]) -> PendingJobs<'a> {
-    let temporary_files = Vec::from_iter(
-        objects.iter().filter_map(|(path, object)| parse_temporary_file(path, object)),
-    );
+/// `objects` are the paths, relative to the table's directory, and the sizes of files. `moved_jobs` are
+/// the UUIDs of the jobs that have moved other files than those.
+pub(super) fn list_pending_jobs<'a>(
+    objects: &[(&'a str, u64)],
+    mut moved_jobs: FxHashSet<&'a str>,
+) -> PendingJobs<'a> {
+    let temporary_files = Vec::from_iter(objects.iter().filter_map(parse_temporary_file));
     if temporary_files.is_empty() {
         return PendingJobs::default();
     }
-    let (mut moved_sizes, mut moved_jobs) = (FxHashMap::default(), FxHashSet::default());
-    for (path, object) in objects.iter().filter(|(path, _)| find_output_directory(path).is_none()) {
+    let mut moved_sizes = FxHashMap::default();
+    for (path, size) in objects.iter().filter(|(path, _)| find_output_directory(path).is_none()) {
         if let Some(job_uuid) = find_job_uuid(path) {
-            moved_sizes.insert(*path, object.size);
+            moved_sizes.insert(*path, *size);
             moved_jobs.insert(job_uuid);
         }
     }
     let find_moved_size = |file: &TemporaryFile| moved_sizes.get(&*file.destination).copied();
     // An equal size proves nothing: an object store moves a file by copying and then deleting it.
     let superseded_attempts: FxHashSet<_> = (temporary_files.iter())
-        .filter(|file| find_moved_size(file).is_some_and(|size| size != file.object.size))
+        .filter(|file| find_moved_size(file).is_some_and(|size| size != file.size))
         .map(|file| file.attempt_directory)
         .collect();
     // A speculative attempt leaves a file with the destination of one that another attempt has moved.
@@ -70,8 +71,7 @@ pub(super) fn list_pending_jobs<'a>(objects: &[(&'a str, &'a ObjectMeta)]) -> Pe
     }
     let is_ambiguous = |uuid| uuids.contains(uuid) && !unfinished_uuids.contains(uuid);
     let ambiguous_files = temporary_files.iter().filter(|file| is_ambiguous(file.job_uuid));
-    let ambiguous_files =
-        ambiguous_files.map(|file| (file.path.to_owned(), file.object.size)).collect();
+    let ambiguous_files = ambiguous_files.map(|file| (file.path.to_owned(), file.size)).collect();
     PendingJobs { ambiguous_files, uuids }
 }
 
@@ -80,7 +80,13 @@ pub(super) fn find_job_uuid(path: &str) -> Option<&str> {
     find_uuid(path.rsplit('/').next()?.strip_prefix("part-")?)
 }
 
-fn parse_temporary_file<'a>(path: &'a str, object: &'a ObjectMeta) -> Option<TemporaryFile<'a>> {
+/// Returns the distinct subdirectories, with a trailing slash, to which the temporary files among `objects` are moved.
+pub(super) fn list_destination_directories(objects: &[(&str, u64)]) -> FxHashSet<String> {
+    let files = objects.iter().filter_map(parse_temporary_file);
+    files.filter_map(|it| Some(format!("{}/", it.destination.rsplit_once('/')?.0))).collect()
+}
+
+fn parse_temporary_file<'a>(&(path, size): &(&'a str, u64)) -> Option<TemporaryFile<'a>> {
     let (output_directory, job_uuid) = (find_output_directory(path)?, find_job_uuid(path)?);
     let is_before_task = |name: &&str| !name.starts_with("task_") && !name.starts_with("attempt_");
     let mut names = path[output_directory.len()..].split('/').skip_while(is_before_task);
@@ -88,7 +94,7 @@ fn parse_temporary_file<'a>(path: &'a str, object: &'a ObjectMeta) -> Option<Tem
     let relative_path = Vec::from_iter(names).join("/");
     Some(TemporaryFile {
         path,
-        object,
+        size,
         job_uuid,
         attempt_directory: path.strip_suffix(&relative_path)?,
         is_task_committed,

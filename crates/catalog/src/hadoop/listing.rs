@@ -5,11 +5,7 @@
 //! listing divide the next into pages that are requested concurrently.
 //!
 //! Another catalog's files only show that a commit has not been published, and most manifests sort
-//! among them. So if they exceed a page, a lookup lists from their highest known version to the end
-//! of the next thousand, and the rest is listed in the background.
-
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+//! among them. A lookup skips the keys that sort before every version above their highest known one.
 
 use futures::{StreamExt, TryStreamExt, stream, try_join};
 use object_store::ObjectMeta;
@@ -31,13 +27,6 @@ const FOREIGN_KEY_LIMIT: usize = 2 * PAGE_SIZE - KEY_LIMIT_MARGIN;
 const KEY_LIMIT_MARGIN: usize = 10;
 
 const MAX_CONCURRENT_LISTINGS: usize = 32;
-
-/// The number of versions that share all digits but the last three, and so a prefix.
-const BLOCK_SIZE: u64 = 1000;
-/// No writer commits [`BLOCK_SIZE`] versions in this time.
-const MAX_UNOBSERVED_TIME: Duration = Duration::from_secs(60);
-/// The background listing is repeated after this time for each of its pages.
-const REFRESH_INTERVAL_PER_PAGE: Duration = Duration::from_secs(10);
 
 /// Objects with their keys relative to the directory.
 type NamedObjects = Vec<(String, ObjectMeta)>;
@@ -61,7 +50,7 @@ impl Naming {
     }
 }
 
-/// How the keys of one [`Naming`] were distributed in their last complete listing.
+/// How the keys of one [`Naming`] were distributed in their last listing.
 #[derive(Clone)]
 struct KeyIndex {
     /// The last key of each range of [`RANGE_KEY_COUNT`] keys.
@@ -80,7 +69,8 @@ impl KeyIndex {
     /// Returns ranges that together have each key of `complete_range` once.
     fn divide_range(&self, complete_range: ListRange) -> Vec<ListRange> {
         let (mut ranges, mut remainder) = (Vec::new(), complete_range);
-        for boundary in &self.boundaries {
+        let start = remainder.start_after.clone();
+        for boundary in self.boundaries.iter().filter(|it| Some(*it) > start.as_ref()) {
             ranges
                 .push(ListRange { end_before: Some(format!("{boundary}\0")), ..remainder.clone() });
             remainder.start_after = Some(boundary.clone());
@@ -96,12 +86,8 @@ struct State {
     is_large: bool,
     /// By [`Naming`].
     key_indexes: [Option<KeyIndex>; 2],
-    /// The highest version of [`Naming::Foreign`] in the last lookup, and the time of that.
-    foreign_version: Option<(Option<u64>, Instant)>,
-    /// The start of the last complete listing of [`Naming::Foreign`].
-    refreshed_at: Option<Instant>,
-    /// The highest version that a background listing has found since the last lookup.
-    refreshed_version: Option<u64>,
+    /// The highest version of [`Naming::Foreign`] in the last lookup.
+    foreign_version: Option<u64>,
 }
 
 pub(super) struct MetadataLister {
@@ -116,7 +102,7 @@ impl MetadataLister {
     }
 
     /// Returns objects that include the highest versions of both [`Naming`]s.
-    pub(super) async fn list_latest_objects(self: &Arc<Self>) -> Result<NamedObjects> {
+    pub(super) async fn list_latest_objects(&self) -> Result<NamedObjects> {
         if !self.storage.can_list_ranges(&self.url) {
             return self.list_objects(ListRange::default()).await;
         }
@@ -128,93 +114,54 @@ impl MetadataLister {
             self.state.lock().is_large = true;
         }
         let (mut objects, foreign_objects) =
-            try_join!(self.list_all_objects(Naming::Hadoop), self.list_foreign_objects())?;
-        self.state.lock().foreign_version =
-            Some((find_foreign_version(&foreign_objects), Instant::now()));
+            try_join!(self.list_pages(Naming::Hadoop, None), self.list_foreign_objects())?;
+        self.state.lock().foreign_version = find_foreign_version(&foreign_objects);
         objects.extend(foreign_objects);
         Ok(objects)
     }
 
-    async fn list_all_objects(&self, naming: Naming) -> Result<NamedObjects> {
+    /// Lists all keys of `naming` that sort after `start_after`.
+    async fn list_pages(
+        &self,
+        naming: Naming,
+        start_after: Option<String>,
+    ) -> Result<NamedObjects> {
+        let range = ListRange { start_after, ..naming.create_complete_range() };
         let ranges = match &self.state.lock().key_indexes[naming as usize] {
-            Some(key_index) => key_index.divide_range(naming.create_complete_range()),
-            None => vec![naming.create_complete_range()],
+            Some(key_index) => key_index.divide_range(range),
+            None => vec![range],
         };
         let objects = self.list_ranges(ranges).await?;
         self.state.lock().key_indexes[naming as usize] = Some(KeyIndex::new(&objects));
         Ok(objects)
     }
 
-    async fn list_foreign_objects(self: &Arc<Self>) -> Result<NamedObjects> {
-        let (page_count, recent_version) = {
+    async fn list_foreign_objects(&self) -> Result<NamedObjects> {
+        let (has_index, known_version) = {
             let state = self.state.lock();
-            let key_index = state.key_indexes[Naming::Foreign as usize].as_ref();
-            let recent_version =
-                state.foreign_version.filter(|(_, time)| time.elapsed() < MAX_UNOBSERVED_TIME);
-            (key_index.map(|it| it.boundaries.len() + 1), recent_version)
+            (state.key_indexes[Naming::Foreign as usize].is_some(), state.foreign_version)
         };
-        if page_count != Some(1)
-            && let Some((known_version, _)) = recent_version
-            && let Some(objects) = self.list_from_version(known_version).await?
-        {
-            self.refresh_foreign_version(
-                page_count.unwrap_or(FOREIGN_KEY_LIMIT.div_ceil(PAGE_SIZE)),
-            );
-            return Ok(objects);
-        }
-        if page_count.is_some() {
-            return self.list_all_objects(Naming::Foreign).await;
+        if has_index {
+            // Only the versions below 10,000 start with a zero. The others differ in their lengths.
+            let start_after = known_version.map(|it| format!("{it:05}").min("1".to_owned()));
+            let objects = self.list_pages(Naming::Foreign, start_after).await?;
+            return match find_foreign_version(&objects) < known_version {
+                true => self.list_pages(Naming::Foreign, None).await,
+                false => Ok(objects),
+            };
         }
         let range = Naming::Foreign.create_complete_range();
-        if let Some(objects) = self.list_at_most(range, FOREIGN_KEY_LIMIT).await? {
-            let mut state = self.state.lock();
-            state.key_indexes[Naming::Foreign as usize] = Some(KeyIndex::new(&objects));
-            state.refreshed_at = Some(Instant::now());
-            return Ok(objects);
-        }
-        // Each prefix of two digits has a 256th of the manifests.
-        let create_range =
-            |number| ListRange { prefix: format!("{number:02}"), ..ListRange::default() };
-        self.list_ranges((0..100).map(create_range).collect()).await
-    }
-
-    /// Starts the background listing if it is due.
-    fn refresh_foreign_version(self: &Arc<Self>, page_count: usize) {
-        let (mut state, lister) = (self.state.lock(), self.clone());
-        let interval = REFRESH_INTERVAL_PER_PAGE * page_count as u32;
-        if state.refreshed_at.is_some_and(|time| time.elapsed() < interval) {
-            return;
-        }
-        state.refreshed_at = Some(Instant::now());
-        tokio::spawn(async move {
-            match lister.list_all_objects(Naming::Foreign).await {
-                Ok(objects) => {
-                    lister.state.lock().refreshed_version = find_foreign_version(&objects)
-                }
-                Err(error) => tracing::debug!(%error, "background listing failed"),
+        let objects = match self.list_at_most(range, FOREIGN_KEY_LIMIT).await? {
+            Some(objects) => objects,
+            None => {
+                // Each prefix of two digits has a 256th of the manifests.
+                let create_range =
+                    |number| ListRange { prefix: format!("{number:02}"), ..ListRange::default() };
+                self.list_ranges((0..100).map(create_range).collect()).await?
             }
-        });
-    }
-
-    /// Lists `known_version` of [`Naming::Foreign`] and its successors. Returns `None` if all are missing.
-    async fn list_from_version(&self, known_version: Option<u64>) -> Result<Option<NamedObjects>> {
-        let create_block_range = |version: u64| ListRange {
-            prefix: format!("{:02}", version / BLOCK_SIZE),
-            start_after: Some(format!("{version:05}")),
-            ..ListRange::default()
         };
-        let mut known_version = known_version.max(self.state.lock().refreshed_version.take());
-        loop {
-            let start = known_version.unwrap_or(0);
-            let next_start = (start / BLOCK_SIZE + 1) * BLOCK_SIZE;
-            let objects =
-                self.list_ranges([start, next_start].map(create_block_range).into()).await?;
-            let highest_version = find_foreign_version(&objects);
-            if highest_version <= Some(next_start - 1).max(known_version) {
-                return Ok((highest_version >= known_version).then_some(objects));
-            }
-            known_version = highest_version;
-        }
+        self.state.lock().key_indexes[Naming::Foreign as usize] = Some(KeyIndex::new(&objects));
+        Ok(objects)
     }
 
     /// Returns `None` if `range`, which must have an end, has over `key_count` keys.

@@ -7,6 +7,7 @@ use serde_json::json;
 use shoal_core::Result;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::parquet_definition::ParquetDefinition;
 use super::trino_view::parse_view;
 use crate::commit::StoredObject;
 use crate::metastore::Lookup;
@@ -24,11 +25,26 @@ const REFUSED_PARAMETERS: [(&str, &str); 3] = [
     ("parquet.column.index.access", "parquet.column.index.access"),
 ];
 
+/// The options of Spark's data source that select files or change their values, each with the values
+/// that have no effect.
+const REFUSED_SPARK_OPTIONS: [(&str, &[&str]); 8] = [
+    ("recursiveFileLookup", &["false"]),
+    ("pathGlobFilter", &["*"]),
+    ("modifiedBefore", &[]),
+    ("modifiedAfter", &[]),
+    ("paths", &[]),
+    ("basePath", &[]),
+    ("datetimeRebaseMode", &["CORRECTED", "EXCEPTION"]),
+    ("int96RebaseMode", &["CORRECTED", "EXCEPTION"]),
+];
+
 /// It deserialises from Glue's JSON.
 #[derive(Clone, Debug, Default, Hash, Deserialize)]
 #[serde(default, rename_all = "PascalCase")]
 pub(crate) struct TableDefinition {
     pub table_type: Option<String>,
+    /// In seconds since 1970.
+    pub create_time: Option<serde_json::Number>,
     pub view_original_text: Option<String>,
     pub parameters: Option<BTreeMap<String, Option<String>>>,
     pub storage_descriptor: Option<StorageDescriptor>,
@@ -62,40 +78,50 @@ pub(crate) struct Column {
 pub(crate) enum FileTable {
     /// The URL of its directory.
     Delta(String),
-    /// A Parquet table of Spark whose columns or partitions the metastore lacks.
+    /// A Parquet table of Spark whose columns the metastore lacks.
     Directory(String),
-    Hive(Box<TableDefinition>),
+    Hive(Box<ParquetDefinition>),
 }
 
 impl StorageDescriptor {
+    pub(super) fn for_parquet(url: String) -> Self {
+        let input_format = Some(PARQUET_INPUT_FORMATS[0].to_owned());
+        Self { location: Some(url), input_format, ..Self::default() }
+    }
+
+    /// Spark ignores the case of an option's name.
     fn find_parameter(&self, key: &str) -> Option<&str> {
-        self.serde_info.as_ref()?.parameters.as_ref()?.get(key)?.as_deref()
+        let parameters = self.serde_info.as_ref()?.parameters.as_ref()?;
+        parameters.iter().find(|it| it.0.eq_ignore_ascii_case(key))?.1.as_deref()
     }
 
     fn get_input_format(&self) -> &str {
         self.input_format.as_deref().unwrap_or_default().rsplit('.').next().unwrap_or_default()
     }
 
-    fn is_parquet(&self) -> bool {
+    pub(super) fn is_parquet(&self) -> bool {
         PARQUET_INPUT_FORMATS.contains(&self.get_input_format())
     }
 
-    /// Returns the URL of the directory, if its files are Parquet. `subject` is for error messages.
-    pub(super) fn get_parquet_url(&self, subject: &str) -> Result<&str> {
-        let feature = match (self.get_input_format(), self.location.as_deref()) {
-            (_, Some(url)) if self.is_parquet() && !url.is_empty() => {
-                return Ok(url.trim_end_matches('/'));
-            }
-            _ if self.is_parquet() => "Parquet files without a location".to_owned(),
-            ("OrcInputFormat", _) => "ORC files".to_owned(),
-            (name, _) => format!("the input format {name:?}"),
-        };
-        Err(create_unsupported_error(subject, feature))
+    /// Fails unless the files are Parquet. `subject` is for error messages.
+    pub(super) fn check_format(&self, subject: &str) -> Result<()> {
+        match self.get_input_format() {
+            _ if self.is_parquet() => Ok(()),
+            "OrcInputFormat" => Err(create_unsupported_error(subject, "ORC files")),
+            name => Err(create_unsupported_error(subject, format!("the input format {name:?}"))),
+        }
+    }
+
+    /// Returns the location without a trailing slash. `subject` is for error messages.
+    pub(super) fn get_url(&self, subject: &str) -> Result<&str> {
+        let url = self.location.as_deref().filter(|it| !it.is_empty());
+        url.map(|it| it.trim_end_matches('/'))
+            .ok_or_else(|| create_unsupported_error(subject, "Parquet files without a location"))
     }
 }
 
 impl TableDefinition {
-    fn find_parameter(&self, key: &str) -> Option<&str> {
+    pub(super) fn find_parameter(&self, key: &str) -> Option<&str> {
         self.parameters.as_ref()?.get(key)?.as_deref()
     }
 
@@ -136,17 +162,11 @@ impl TableDefinition {
         let url = storage.find_parameter("path").or(storage.location.as_deref());
         let url = url.unwrap_or_default().trim_end_matches('/').to_owned();
         let provider = self.find_parameter("spark.sql.sources.provider").map(str::to_lowercase);
-        let has_own_partitions = self.partition_keys.as_ref().is_none_or(Vec::is_empty)
-            && self.find_parameter("spark.sql.sources.schema.numPartCols").is_none()
-            || self.has_parameter("spark.sql.partitionProvider", "catalog");
         match provider.as_deref() {
             _ if self.has_parameter("table_type", "delta") => {
                 return Ok(Lookup::Files(FileTable::Delta(url)));
             }
             Some("delta") => return Ok(Lookup::Files(FileTable::Delta(url))),
-            Some("parquet") if !storage.is_parquet() || !has_own_partitions => {
-                return Ok(Lookup::Files(FileTable::Directory(url)));
-            }
             None | Some("parquet" | "hive" | "orc") => {}
             Some(other) => return refuse(&format!("Spark's data source {other:?}")),
         }
@@ -159,8 +179,21 @@ impl TableDefinition {
         if let Some(handler) = self.find_parameter("storage_handler") {
             return refuse(&format!("the storage handler {handler}"));
         }
-        storage.get_parquet_url(name)?;
-        Ok(Lookup::Files(FileTable::Hive(Box::new(self))))
+        for (key, neutral_values) in REFUSED_SPARK_OPTIONS {
+            let is_neutral =
+                |value: &str| neutral_values.iter().any(|it| it.eq_ignore_ascii_case(value));
+            if storage.find_parameter(key).is_some_and(|it| !is_neutral(it)) {
+                return refuse(&format!("Spark's option {key}"));
+            }
+        }
+        if provider.as_deref() != Some("parquet") {
+            storage.check_format(name)?;
+        }
+        let url = if storage.is_parquet() { storage.get_url(name)? } else { &url };
+        Ok(Lookup::Files(match ParquetDefinition::new(name, &self, &storage, url)? {
+            Some(definition) => FileTable::Hive(definition.into()),
+            None => FileTable::Directory(url.to_owned()),
+        }))
     }
 }
 

@@ -10,20 +10,34 @@ const MAX_DEPTH: usize = 32;
 pub(super) fn convert_column(column: &Column) -> DeclaredField {
     let text = column.r#type.as_deref().unwrap_or_default();
     let declared_type =
-        parse_type(text, 0).unwrap_or_else(|| DeclaredType::Unsupported(text.into()));
+        parse_hive_type(text).unwrap_or_else(|| DeclaredType::Unsupported(text.into()));
     let comment = column.comment.clone().filter(|it| !it.is_empty());
     DeclaredField { comment, ..create_field(&column.name, declared_type) }
+}
+
+pub(crate) fn parse_hive_type(text: &str) -> Option<DeclaredType> {
+    parse_type(text, 0)
 }
 
 /// Hive's names have no case.
 fn create_field(name: &str, declared_type: DeclaredType) -> DeclaredField {
     let name = name.to_lowercase();
-    DeclaredField { physical_name: name.clone(), name, id: None, comment: None, declared_type }
+    DeclaredField {
+        physical_name: name.clone(),
+        name,
+        id: None,
+        comment: None,
+        default: None,
+        declared_type,
+    }
 }
 
 fn parse_type(text: &str, depth: usize) -> Option<DeclaredType> {
     let Some((name, arguments)) = text.trim().split_once('<') else {
-        return parse_primitive(&text.to_lowercase().replace(' ', "")).map(DeclaredType::Primitive);
+        return match text.to_lowercase().replace(' ', "") {
+            name if name.starts_with("char(") => Some(DeclaredType::Char),
+            name => parse_primitive(&name).map(DeclaredType::Primitive),
+        };
     };
     let arguments =
         split_top_level(arguments.strip_suffix('>').filter(|_| depth < MAX_DEPTH)?, ',');
@@ -72,7 +86,7 @@ fn parse_primitive(name: &str) -> Option<DataType> {
         }
         "binary" => DataType::BinaryView,
         "string" | "varchar" => DataType::Utf8View,
-        _ if name.starts_with("varchar(") || name.starts_with("char(") => DataType::Utf8View,
+        _ if name.starts_with("varchar(") => DataType::Utf8View,
         _ => return parse_decimal_type(name),
     })
 }

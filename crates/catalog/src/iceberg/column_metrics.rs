@@ -94,6 +94,20 @@ pub(super) fn read_trusted_row_counts(
     Ok(rows.iter().map(read_row_count).collect())
 }
 
+/// Returns the [`shoal_scan::Split::column_sizes`] of the records `rows` of `files`.
+pub(super) fn sum_column_sizes(
+    files: &Records,
+    rows: &[usize],
+) -> DecodeResult<Vec<Option<(u32, u64)>>> {
+    let column_sizes = MetricMaps::<Int64Array>::read(files, "column_sizes", Records::get_numbers)?;
+    let sum_sizes = |&row: &usize| {
+        let maps = column_sizes.as_ref()?;
+        let sizes = &maps.values.values()[get_element_range(maps.offsets, row)];
+        Some((sizes.len() as u32, sizes.iter().map(|&it| it as u64).fold(0, u64::saturating_add)))
+    };
+    Ok(rows.iter().map(sum_sizes).collect())
+}
+
 /// Adds the statistics of the records `rows` of `files` to `index`, one container for each.
 /// `index` must already have their partition values.
 pub(super) fn index_metrics(

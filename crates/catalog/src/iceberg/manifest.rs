@@ -14,7 +14,7 @@ use super::avro::{
     DecodeError, DecodeResult, Records, get_element_range, get_value, read_field_ids,
     read_header_value,
 };
-use super::column_metrics::{index_metrics, read_trusted_row_counts};
+use super::column_metrics::{index_metrics, read_trusted_row_counts, sum_column_sizes};
 use super::delete_entry::{DeleteEntry, read_delete_entries};
 use super::partition::{PartitionField, Transform};
 use super::schema::ColumnTypes;
@@ -55,6 +55,7 @@ pub(super) struct DataFile {
     size: u64,
     pub row_count: u64,
     pub trusted_row_count: Option<u64>,
+    column_sizes: Option<(u32, u64)>,
     pub scope: Scope,
     group_id: Option<NonZeroU64>,
     /// The offsets, other than 0, at which the file's splits start.
@@ -72,6 +73,8 @@ impl DataFile {
             generation: self.scope.generation,
             group_id: self.group_id,
             file_row_count: self.trusted_row_count,
+            // The writer that records wrong row counts also records wrong sizes of both kinds.
+            column_sizes: self.trusted_row_count.and(self.column_sizes),
             ..Split::new(self.url.clone(), self.size, self.row_count)
         }
     }
@@ -216,7 +219,7 @@ fn read_files(records: &Records, rows: &[usize], scopes: &[Scope]) -> DecodeResu
         let offsets = offset_lists?.values().as_primitive_opt::<Int64Type>()?.values();
         Some(&offsets[get_element_range(offset_lists?.value_offsets(), row)])
     };
-    let read_file = |((&row, &scope), trusted_row_count): ((&usize, &Scope), _)| {
+    let read_file = |(&row, &scope, trusted_row_count, column_sizes): (&usize, &Scope, _, _)| {
         if get_value(&contents, row).is_some_and(|content| content != 0) {
             return Err(DecodeError::Corrupt("a data manifest lists a delete file".into()));
         }
@@ -231,13 +234,16 @@ fn read_files(records: &Records, rows: &[usize], scopes: &[Scope]) -> DecodeResu
             size,
             row_count: row_counts.value(row).max(0) as u64,
             trusted_row_count,
+            column_sizes,
             scope,
             split_offsets: compute_split_offsets(size, get_row_group_offsets(row).unwrap_or(&[])),
             constants: Vec::new(),
             group_id: None,
         })
     };
-    rows.iter().zip(scopes).zip(read_trusted_row_counts(records, rows)?).map(read_file).collect()
+    let (trusted_row_counts, column_sizes) =
+        (read_trusted_row_counts(records, rows)?, sum_column_sizes(records, rows)?);
+    itertools::izip!(rows, scopes, trusted_row_counts, column_sizes).map(read_file).collect()
 }
 
 fn group_files(files: &mut [DataFile], table_id: u64) {

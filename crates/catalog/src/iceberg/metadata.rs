@@ -134,6 +134,8 @@ pub(crate) struct TableMetadata {
     pub(super) metadata_log: Vec<MetadataLogEntry>,
     pub(super) last_sequence_number: i64,
     pub last_updated_ms: i64,
+    /// The version of the Delta table that Delta's UniForm converted to this metadata.
+    pub delta_version: Option<u64>,
     pub(super) refs: BTreeMap<String, SnapshotRef>,
     /// The file's content, compressed with zstd, for the fields that only metadata tables show.
     pub(super) content: Box<[u8]>,
@@ -213,6 +215,7 @@ impl TableMetadata {
             metadata_log: document.metadata_log.unwrap_or_default(),
             last_sequence_number: document.last_sequence_number.unwrap_or_default(),
             last_updated_ms: document.last_updated_ms.unwrap_or_default(),
+            delta_version: properties.get("delta-version").and_then(|it| it.as_str()?.parse().ok()),
             name_mapping,
             name_mapping_conflict,
         })

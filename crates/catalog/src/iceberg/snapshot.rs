@@ -114,7 +114,9 @@ impl PinnedSnapshot {
         plan.spec.name_mapping = self.metadata.name_mapping.clone();
         plan.spec.name_mapping_conflict = self.metadata.name_mapping_conflict.clone();
         plan.spec.defaults = self.schema.defaults.clone();
-        let indexed_schema = select_indexed_columns(&plan.filters.schema, &list.column_types);
+        let has_imports = !self.metadata.name_mapping.is_empty();
+        let indexed_schema =
+            select_indexed_columns(&plan.filters.schema, &list.column_types, has_imports);
         let dimensions = self.metadata.get_bucket_dimensions(&list.column_types);
         if let Some(mut finder) = plan.filters.create_threshold_finder(&indexed_schema) {
             let predicate = compile_filters(&plan.filters.conjuncts, &indexed_schema, &dimensions);
@@ -303,11 +305,17 @@ impl TableFormat for PinnedSnapshot {
 }
 
 /// A rollback to before a `CREATE OR REPLACE TABLE` keeps the replacement's schema, so the bounds may be
-/// of other types.
-fn select_indexed_columns(schema: &Schema, column_types: &ColumnTypes) -> Schema {
+/// of other types. The bounds of imported files are copied from their footers, and several writers order
+/// decimals wrongly there.
+fn select_indexed_columns(
+    schema: &Schema,
+    column_types: &ColumnTypes,
+    has_imports: bool,
+) -> Schema {
     let is_indexed = |field: &Field| {
         let indexed_type = get_field_id(field).and_then(|id| column_types.get(&id));
         indexed_type.is_some_and(|indexed_type| has_same_keys(indexed_type, field.data_type()))
+            && !(has_imports && field.data_type().is_decimal())
     };
     Schema::new(Vec::from_iter(schema.fields().iter().filter(|it| is_indexed(it)).cloned()))
 }

@@ -29,7 +29,7 @@ pub(crate) use self::thrift::ThriftCatalog;
 use crate::backend::{Backend, ObjectKind, TableState};
 use crate::decode_budget::DecodeBudget;
 use crate::delta::DeltaLoader;
-use crate::directory::{DirectoryLoader, ListingDepth};
+use crate::directory::{DirectoryLoader, LocationLoader};
 use crate::format::TableSource;
 use crate::hive::{FileTable, HiveTable, PartitionStore};
 use crate::iceberg::{ManifestCache, TableMetadata, parse_view};
@@ -135,7 +135,8 @@ pub(crate) struct MetastoreBackend {
     storage: Storage,
     budget: DecodeBudget,
     peers: Arc<PeerLookups>,
-    directories: Arc<DirectoryLoader>,
+    directories: DirectoryLoader,
+    locations: Arc<LocationLoader>,
     delta_tables: DeltaLoader,
     observations: TableCache<(String, String), SharedLookup<Option<Version>>>,
 }
@@ -151,8 +152,10 @@ impl MetastoreBackend {
     ) -> Result<Self> {
         let observations = TableCache::new(manifests.memory_bytes)?;
         let (runtime, budget) = (storage.get_runtime().clone(), manifests.budget.clone());
+        let locations =
+            LocationLoader::new(storage.clone(), budget.clone(), directory_bytes / 2)?.into();
         let directories =
-            DirectoryLoader::new(storage.clone(), runtime, budget, directory_bytes, false)?.into();
+            DirectoryLoader::new(storage.clone(), runtime, budget, directory_bytes / 2, false)?;
         let delta_tables = DeltaLoader::new(storage.clone(), manifests)?;
         Ok(Self {
             catalog,
@@ -161,6 +164,7 @@ impl MetastoreBackend {
             budget: manifests.budget.clone(),
             peers,
             directories,
+            locations,
             delta_tables,
             observations,
         })
@@ -306,8 +310,7 @@ impl MetastoreBackend {
                 .await?
                 .ok_or_else(|| report_absence("_delta_log", &url))?,
             FileTable::Directory(url) => {
-                let directory =
-                    self.directories.load_directory(&url, ListingDepth::Descendants).await?;
+                let directory = self.directories.load_directory(&url).await?;
                 directory.ok_or_else(|| report_absence("file that shows its columns", &url))?
             }
             FileTable::Hive(definition) => {
@@ -318,7 +321,7 @@ impl MetastoreBackend {
                     (namespace, name),
                     *definition,
                     store,
-                    self.directories.clone(),
+                    self.locations.clone(),
                 )?)
             }
         })

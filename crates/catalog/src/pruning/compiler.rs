@@ -8,6 +8,7 @@ use shoal_scan::Constant;
 use shoal_sql::ValueSet;
 
 use super::operand::Operand;
+use super::struct_fields::FIELD_NAME_PREFIX;
 use super::{Dimension, Key, KeyRange, Predicate, compute_bucket, encode_constant};
 
 /// Subexpressions below this depth do not prune, which bounds the stack.
@@ -159,9 +160,11 @@ impl Compiler<'_> {
 
     fn compile_null_test(&self, input: &Expr, is_null: bool) -> Option<Predicate> {
         // A cast is excluded, because TRY_CAST produces NULL from other values.
-        input.try_as_col()?;
+        let column = input.try_as_col()?;
         let operand = Operand::parse(input, self.schema)?;
         Some(match is_null {
+            // Its null count may omit the rows in which its struct is NULL.
+            true if column.name.starts_with(FIELD_NAME_PREFIX) => Predicate::TRUE,
             true => Predicate::IsNull(operand.field_id),
             false => test_ranges(&operand, [KeyRange::FULL]),
         })

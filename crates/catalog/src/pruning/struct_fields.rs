@@ -7,6 +7,9 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, ident};
 use shoal_scan::get_field_id;
 
+/// Starts the name of each added column. No column of a table has it in its name.
+pub(super) const FIELD_NAME_PREFIX: char = '\0';
+
 /// Replaces each access to a field in `filters` by a column, which it adds to the returned schema.
 pub(crate) fn flatten_fields(filters: &[Expr], schema: &Schema) -> (Vec<Expr>, Schema) {
     let mut columns = schema.fields().to_vec();
@@ -19,8 +22,7 @@ pub(crate) fn flatten_fields(filters: &[Expr], schema: &Schema) -> (Vec<Expr>, S
         let Some((field, id)) = field.and_then(|it| Some((it, get_field_id(it)?))) else {
             return Ok(Transformed::no(expr));
         };
-        // No column's name has a NUL.
-        let name = format!("\0{id}");
+        let name = format!("{FIELD_NAME_PREFIX}{id}");
         if columns.iter().all(|column| *column.name() != name) {
             columns.push(Arc::new(field.as_ref().clone().with_name(&name).with_nullable(true)));
         }

@@ -146,6 +146,9 @@ impl<'a> SnapshotRecorder<'a> {
                 },
             };
             self.tables.catalog.charge_metadata(&object, &mut self.pinned_bytes.lock())?;
+            if kept.is_some() {
+                object.pin_all_files().await?;
+            }
             Result::<_>::Ok(kept.map_or(object.clone(), |it| it.insert_object(&key, object)))
         };
         lookup.get_or_try_init(pin_object).await.cloned()

@@ -149,9 +149,15 @@ fn refuses_values_that_do_not_fit_the_table() {
     let micros = DataType::Timestamp(TimeUnit::Microsecond, None);
     let outcomes = [
         (convert_column(StringArray::from(vec!["1"]), Int32), "\"target\" has type Int32"),
-        (convert_column(Int64Array::from(vec![1 << 40]), Int32), "1099511627776"),
-        (convert_column(BinaryArray::from_vec(vec![b"\xff"]), Utf8View), "UTF-8"),
-        (convert_column(TimestampMillisecondArray::from(vec![i64::MAX]), micros), "Overflow"),
+        (convert_column(Int64Array::from(vec![1 << 40]), Int32), "not valid for type Int32"),
+        (
+            convert_column(BinaryArray::from_vec(vec![b"\xff"]), Utf8View),
+            "not valid for type Utf8View",
+        ),
+        (
+            convert_column(TimestampMillisecondArray::from(vec![i64::MAX]), micros),
+            "not valid for type Timestamp",
+        ),
     ];
     for (outcome, expected) in outcomes {
         let error = outcome.unwrap_err();

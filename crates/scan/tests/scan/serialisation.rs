@@ -34,6 +34,6 @@ fn encodes_a_split_in_little_more_than_its_url() {
     split.deletes.push(Deletes::Group { group_index: 3, first_file_index: 900 });
     split.file_row_count = Some(10_000);
     let encoded = postcard::to_stdvec(&split).unwrap();
-    assert!(encoded.len() <= split.url.len() + 35, "{}", encoded.len());
+    assert!(encoded.len() <= split.url.len() + 36, "{}", encoded.len());
     assert_eq!(postcard::from_bytes::<Split>(&encoded).unwrap(), split);
 }

@@ -13,7 +13,7 @@ pub(super) fn convert_error(error: Error) -> Status {
     let code = match error.kind {
         // Only an error that is worth a retry has one of these two codes.
         Busy => Code::ResourceExhausted,
-        Unavailable | TooManyConnections => Code::Unavailable,
+        IncompleteListing | Unavailable | TooManyConnections => Code::Unavailable,
         InvalidPassword => Code::Unauthenticated,
         PermissionDenied => Code::PermissionDenied,
         UnknownQuery | UndefinedTable => Code::NotFound,

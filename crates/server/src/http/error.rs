@@ -27,9 +27,8 @@ impl From<Error> for ApiError {
             Cancelled => StatusCode::CONFLICT,
             Busy => StatusCode::TOO_MANY_REQUESTS,
             Unavailable | TooManyConnections => StatusCode::SERVICE_UNAVAILABLE,
-            Internal | Corrupt | MissingFile | DriverLost | OutOfMemory | UnknownOutcome => {
-                StatusCode::INTERNAL_SERVER_ERROR
-            }
+            Internal | Corrupt | IncompleteListing | MissingFile | DriverLost | OutOfMemory
+            | UnknownOutcome => StatusCode::INTERNAL_SERVER_ERROR,
             _ => StatusCode::BAD_REQUEST,
         };
         Self { status, error }

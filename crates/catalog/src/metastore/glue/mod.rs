@@ -4,6 +4,7 @@ mod commits;
 mod partitions;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
 use reqwest::header::CONTENT_TYPE;
@@ -46,6 +47,8 @@ struct Reply<T> {
     entities: Option<Vec<T>>,
     #[serde(rename = "NextToken")]
     next_token: Option<String>,
+    #[serde(skip)]
+    is_absent: bool,
 }
 
 #[derive(Default, Deserialize)]
@@ -90,7 +93,7 @@ impl GlueCatalog {
         arguments
     }
 
-    /// An entity that does not exist gives an empty reply.
+    /// An entity that does not exist gives a reply with `is_absent`.
     async fn call_action<T: DeserializeOwned>(
         &self,
         action: &str,
@@ -106,9 +109,12 @@ impl GlueCatalog {
                 }
                 let (name, error) = decode_failure(&response);
                 match name.as_str() {
-                    "EntityNotFoundException" => {
-                        Ok(Ok(Reply { entity: None, entities: None, next_token: None }))
-                    }
+                    "EntityNotFoundException" => Ok(Ok(Reply {
+                        entity: None,
+                        entities: None,
+                        next_token: None,
+                        is_absent: true,
+                    })),
                     "InvalidInputException" | "ValidationException" => Err(error),
                     // Glue also answers 400 for rejected credentials and unusable keys. These are
                     // not the query's fault, and the inner error ends the retries.
@@ -135,20 +141,23 @@ impl GlueCatalog {
             .entity)
     }
 
+    /// Returns `None` if the parent of the entities does not exist during the request of any page.
     async fn list_entities<T: DeserializeOwned>(
         &self,
         action: &str,
         arguments: &Value,
-    ) -> Result<Vec<T>> {
-        collect_pages(|token| async move {
+    ) -> Result<Option<Vec<T>>> {
+        let is_absent = &AtomicBool::new(false);
+        let entities = collect_pages(|token| async move {
             let mut arguments = arguments.clone();
             if let Some(token) = token {
                 arguments["NextToken"] = json!(token);
             }
             let reply = self.call_action(action, arguments).await?;
+            is_absent.fetch_or(reply.is_absent, Ordering::Relaxed);
             Ok((reply.entities.unwrap_or_default(), reply.next_token))
-        })
-        .await
+        });
+        Ok(Some(entities.await?).filter(|_| !is_absent.load(Ordering::Relaxed)))
     }
 }
 
@@ -180,7 +189,11 @@ impl Metastore for GlueCatalog {
 
     async fn list_namespaces(&self) -> Result<Vec<String>> {
         let databases = self.list_entities::<Value>("GetDatabases", &json!({})).await?;
-        Ok(databases.iter().filter_map(|it| it["Name"].as_str().map(String::from)).collect())
+        Ok(databases
+            .iter()
+            .flatten()
+            .filter_map(|it| it["Name"].as_str().map(String::from))
+            .collect())
     }
 
     /// It omits the tables that cannot be read.
@@ -194,7 +207,7 @@ impl Metastore for GlueCatalog {
                 _ => Some((name.to_owned(), ObjectKind::Table)),
             }
         };
-        Ok(tables.iter().filter_map(describe_table).collect())
+        Ok(tables.iter().flatten().filter_map(describe_table).collect())
     }
 }
 

@@ -7,7 +7,9 @@ use shoal_core::Result;
 
 use super::GlueCatalog;
 use crate::directory::ListingDepth;
-use crate::hive::{Partition, PartitionCondition, PartitionStore, StorageDescriptor};
+use crate::hive::{
+    Partition, PartitionCondition, PartitionStore, StorageDescriptor, create_table_change_error,
+};
 
 const MAX_EXPRESSION_LENGTH: usize = 2048;
 const MAX_PAGE_SIZE: usize = 1000;
@@ -42,17 +44,19 @@ impl PartitionStore for GlueCatalog {
         if (1..=MAX_EXPRESSION_LENGTH).contains(&expression.len()) {
             arguments["Expression"] = expression.into();
         }
-        let partitions =
-            match self.list_entities::<GluePartition>("GetPartitions", &arguments).await {
-                // The name of a key may be a keyword of Glue's parser.
-                Err(error)
-                    if error.kind == shoal_core::ErrorKind::InvalidParameter
-                        && !conditions.is_empty() =>
-                {
-                    return self.list_partitions(namespace, name, &[]).await;
-                }
-                partitions => partitions?,
-            };
+        let partitions = match self
+            .list_entities::<GluePartition>("GetPartitions", &arguments)
+            .await
+        {
+            // The name of a key may be a keyword of Glue's parser.
+            Err(error)
+                if error.kind == shoal_core::ErrorKind::InvalidParameter
+                    && !conditions.is_empty() =>
+            {
+                return self.list_partitions(namespace, name, &[]).await;
+            }
+            partitions => partitions?.ok_or_else(|| create_table_change_error(namespace, name))?,
+        };
         let convert_partition = |it: GluePartition| Partition {
             values: it.values,
             name: String::new(),

@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use datafusion::logical_expr::Operator;
-use percent_encoding::percent_decode_str;
 use shoal_core::Result;
 use shoal_storage::Storage;
 use thrift::protocol::TType;
@@ -21,13 +20,14 @@ use crate::commit::{Committer, PointerCommitter};
 use crate::directory::ListingDepth;
 use crate::hive::{
     Column, Partition, PartitionCondition, PartitionStore, SerdeInfo, StorageDescriptor,
-    TableDefinition,
+    TableDefinition, create_table_change_error,
 };
 use crate::{CatalogOptions, ObjectKind};
 
 /// The fields of `Table`.
 const TABLE_NAME: i16 = 1;
 const TABLE_DATABASE: i16 = 2;
+const TABLE_CREATE_TIME: i16 = 4;
 const TABLE_STORAGE: i16 = 7;
 const TABLE_PARTITION_KEYS: i16 = 8;
 const TABLE_PARAMETERS: i16 = 9;
@@ -163,30 +163,19 @@ impl PartitionStore for ThriftCatalog {
         name: &str,
         conditions: &[PartitionCondition],
     ) -> Result<Vec<Partition>> {
-        let mut values = Vec::new();
+        // An empty value matches any.
+        let mut values = vec![""];
         for condition in conditions.iter().filter(|it| it.operator == Operator::Eq) {
-            // An empty value matches any.
             values.resize(values.len().max(condition.key_index + 1), "");
             values[condition.key_index] = &condition.value;
         }
-        let (namespace, name, no_limit) = ((1, namespace.into()), (2, name.into()), Value::I16(-1));
-        let (method, arguments) = match values.is_empty() {
-            true => ("get_partition_names", Value::create_struct([namespace, name, (3, no_limit)])),
-            false => {
-                let values = Value::create_list(TType::String, values.into_iter().map(Value::from));
-                (
-                    "get_partition_names_ps",
-                    Value::create_struct([namespace, name, (3, values), (4, no_limit)]),
-                )
-            }
-        };
-        let names = self.read_object(method, arguments, None).await?;
-        let parse_name = |name: String| {
-            let values = name.split('/').map(|part| part.split_once('=').unwrap_or_default().1);
-            let values = values.map(|it| percent_decode_str(it).decode_utf8_lossy().into_owned());
-            Partition { values: values.collect(), name, storage: None }
-        };
-        Ok(names.iter().flat_map(Value::to_texts).map(parse_name).collect())
+        let values = Value::create_list(TType::String, values.into_iter().map(Value::from));
+        let arguments = [(1, namespace.into()), (2, name.into()), (3, values), (4, Value::I16(-1))];
+        // In Hive 2, `get_partition_names` returns no names for a table that does not exist.
+        let names =
+            self.read_object("get_partition_names_ps", Value::create_struct(arguments), Some(2));
+        let names = names.await?.ok_or_else(|| create_table_change_error(namespace, name))?;
+        Ok(names.to_texts().into_iter().map(Partition::from_name).collect())
     }
 
     async fn load_partitions(
@@ -201,8 +190,9 @@ impl PartitionStore for ThriftCatalog {
                 Value::create_list(TType::String, names.iter().map(|it| it.as_str().into()));
             let arguments =
                 Value::create_struct([(1, namespace.into()), (2, name.into()), (3, names)]);
-            let batch = self.read_object("get_partitions_by_names", arguments, None).await?;
-            partitions.extend(batch.iter().flat_map(Value::get_elements).map(|it| Partition {
+            let batch = self.read_object("get_partitions_by_names", arguments, Some(2)).await?;
+            let batch = batch.ok_or_else(|| create_table_change_error(namespace, name))?;
+            partitions.extend(batch.get_elements().iter().map(|it| Partition {
                 values: it.get_field(1).to_texts(),
                 name: String::new(),
                 storage: Some(StorageDescriptor {
@@ -218,6 +208,10 @@ impl PartitionStore for ThriftCatalog {
 fn decode_table(table: &Value) -> TableDefinition {
     TableDefinition {
         view_original_text: table.get_field(TABLE_VIEW_TEXT).to_text(),
+        create_time: match table.get_field(TABLE_CREATE_TIME) {
+            Value::I32(seconds) => Some((*seconds).into()),
+            _ => None,
+        },
         table_type: table.get_field(TABLE_TYPE).to_text(),
         parameters: Some(table.get_field(TABLE_PARAMETERS).to_text_map()),
         storage_descriptor: Some(decode_storage(table.get_field(TABLE_STORAGE))),

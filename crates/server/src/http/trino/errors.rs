@@ -50,9 +50,8 @@ fn classify_error(error: &Error) -> (&'static str, u32) {
         UndefinedTable => ("TABLE_NOT_FOUND", 46),
         UndefinedColumn => ("COLUMN_NOT_FOUND", 47),
         TypeMismatch => ("TYPE_MISMATCH", 58),
-        Corrupt | DriverLost | Internal | MissingFile | Unavailable | UnknownOutcome => {
-            ("GENERIC_INTERNAL_ERROR", FIRST_INTERNAL_CODE)
-        }
+        Corrupt | DriverLost | IncompleteListing | Internal | MissingFile | Unavailable
+        | UnknownOutcome => ("GENERIC_INTERNAL_ERROR", FIRST_INTERNAL_CODE),
         LimitExceeded | TooManyConnections => {
             ("GENERIC_INSUFFICIENT_RESOURCES", FIRST_RESOURCE_CODE)
         }

@@ -1,0 +1,16 @@
+# A12: listings silently omitted tables, catalogs and columns
+
+**Found** by a model's review of the manual (K26).
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A new table was missing for 10 s from a list of 256 or more | The list was cached | The cache is deleted |
+| `system.jdbc` and Flight SQL omitted a catalog that was down | Transient errors were dropped | They fail the listing, unless its filter excludes that catalog. The error is `58000`, because a poll of Trino's protocol retried `58030` for four minutes |
+| An unreadable table had no columns | Its error was dropped, so that it did not hide other tables | A query for the columns of named tables gets the error |
+
+**Tests.** `python/tests/catalogs/test_listings.py`, and `test_node_starts_beside_a_metastore_that_closes_connections`, which had asserted the omission.
+
+**Cost.** Each catalog query lists the catalog again, which in a warehouse takes a request for each table. A tool that sends a query for each table of a large warehouse is much slower. That was not measured.
+
+**Still open.** A listing of many tables omits the columns of unreadable ones, and the tables of a forbidden namespace. Failing it instead would let one ORC table or one forbidden namespace stop every
+tool from browsing a catalog, and the protocols have no row for an error. `test_columns_of_all_tables_omit_none_silently` is expected to fail.
