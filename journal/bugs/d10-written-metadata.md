@@ -13,15 +13,18 @@
 | Hive had old columns and "accurate" statistics | Only the pointer changed | Both are updated, also in Glue. A metastore refuses other types by default, so the columns are cleared and set after the commit, under its lock |
 | `XX001` for zstd manifests and for `région` | The Avro library's reader | The catalog's decompression, which also has Snappy |
 | `0A000` after a partition column was dropped | A delete's manifest used the current schema | It uses the newest one that has its spec's sources |
-| A changed byte was returned (K9) | The Parquet library writes no checksums | They are inserted into the finished file's page headers, in place |
+| A changed byte was returned (K9) | The Parquet library writes no checksums | They are inserted into the finished file's page headers, in place. The query log's files have them too |
 
 **Leads.** The time `24:00`, and a truncated decimal outside its precision, were stored. The latter could also lose its high bytes. Both are refused.
 The `42804` for `fixed[16]` went with the binder's conversions. No test has Snappy manifests, because PyIceberg's codec is not installed.
 
 **Open.** Trino 434 fails ("Type cannot be null") if any spec's source column is gone. The metadata is valid, and the history needs that spec. Removing it would
-drop snapshots, and pointing it at another column would misread their manifests. The query log's files and Parquet downloads still have no page checksums.
+drop snapshots, and pointing it at another column would misread their manifests. A result that is downloaded as Parquet is streamed, not stored, and has no page checksums.
 
-**Tests.** `writes/test_written_metadata.py`, `writes/test_misconfigured_nodes.py`, `writes/test_hive_commits.py`.
+Trino 434, Sail 0.7, DuckDB 1.5.5 and PyIceberg returned the right rows for six new tables, with escaped partition names, replacements and deletes. Tables and views of `1ef05d79`
+were read and written. Sail still misses the rows of their old manifests, so the changelog has a step.
+
+**Tests.** `ledger/test_query_log_checksums.py`, `writes/test_written_metadata.py`, `writes/test_misconfigured_nodes.py`, `writes/test_hive_commits.py`.
 
 **Cost.** Up to 6 bytes a page and one more pass over each file. Two more metastore calls when a schema changes. With `delete-after-commit`, two reads and a few `HEAD` requests a commit.
 An `INSERT` into a REST catalog fails with `40001` if the partitioning changed meanwhile. A wrong clock of the ledger's store now dates snapshots.

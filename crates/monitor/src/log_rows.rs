@@ -14,6 +14,7 @@ use parquet::arrow::{ArrowWriter, ProjectionMask};
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::errors::ParquetError;
 use parquet::file::properties::WriterProperties;
+use shoal_checksums::add_page_checksums;
 use shoal_core::{Error, QueryId, Result};
 use shoal_ledger::StoreTime;
 
@@ -48,7 +49,9 @@ impl LogRows {
             let properties = WriterProperties::builder().set_compression(compression).build();
             let mut writer = ArrowWriter::try_new(Vec::new(), self.0.schema(), Some(properties))?;
             writer.write(&self.0)?;
-            writer.into_inner().map(Bytes::from)
+            let (footer, mut content) = (writer.finish()?, std::mem::take(writer.inner_mut()));
+            add_page_checksums(&mut content, footer)?;
+            Ok(content.into())
         })
         .await
     }

@@ -12,6 +12,7 @@ use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::WriterProperties;
 use rustc_hash::FxHashMap;
+use shoal_checksums::add_page_checksums;
 use shoal_commit::FileLayout;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_functions::calendar::MICROS_PER_DAY;
@@ -21,7 +22,6 @@ use tokio::runtime::Handle;
 use uuid::Uuid;
 
 use crate::columns::create_default_column;
-use crate::page_checksums::add_page_checksums;
 use crate::partitions::{Partitioner, get_constant};
 use crate::report_encoding_error;
 use crate::row_changes::{FILE_PATH_FIELD_ID, RemovedRows, create_delete_batches};

@@ -2,7 +2,7 @@
 //!
 //! - `planning` turns a statement into a plan, which the query's graph carries. `view_versions` has a view's.
 //!   `staged_targets` keeps that of a transaction on the table that its first statement found.
-//! - `data_files` divides rows by their `partitions` and writes them with `statistics` and `page_checksums`, as `written_files`.
+//! - `data_files` divides rows by their `partitions` and writes them with `statistics`, as `written_files`.
 //!   `row_changes` has the rows that a statement removes, and `conflicts` checks that it still may.
 //! - [`shoal_commit`] commits the winning attempts' files exactly once.
 //!   `changes` gives it each request to the catalog, and `snapshots` and `manifests` the content.
@@ -22,7 +22,6 @@ mod manifests;
 mod mounts;
 mod object_search;
 mod operators;
-mod page_checksums;
 mod partition_specs;
 mod partitions;
 mod planning;

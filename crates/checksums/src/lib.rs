@@ -25,7 +25,7 @@ struct Insertion {
 
 /// Changes `content`, the file with `metadata`, in place, and returns its new metadata. The file must
 /// have an offset index and no Bloom filter.
-pub(crate) fn add_page_checksums(
+pub fn add_page_checksums(
     content: &mut Vec<u8>,
     metadata: ParquetMetaData,
 ) -> Result<ParquetMetaData> {
