@@ -12,12 +12,17 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
-use datafusion::common::{DataFusionError, Result, ScalarValue, internal_datafusion_err};
+use datafusion::common::{
+    DataFusionError, Result, ScalarValue, internal_datafusion_err, internal_err, not_impl_err,
+};
+use datafusion::execution::TaskContext;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::{Column, InListExpr};
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
 use itertools::Itertools;
 use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::xxh3_128;
@@ -143,6 +148,43 @@ impl ValueSet {
         }
         let schema = self.values.schema_ref();
         Ok(Lookup::General(InListExpr::try_new_from_array(column, values, false, schema)?))
+    }
+}
+
+/// Serialises the functions of an expression. Any other than a [`ValueSet`] is found by its name.
+#[derive(Debug)]
+pub struct FunctionCodec;
+
+impl PhysicalExtensionCodec for FunctionCodec {
+    fn try_encode(
+        &self,
+        plan: Arc<dyn ExecutionPlan>,
+        _: &mut Vec<u8>,
+        _: &dyn PhysicalProtoConverterExtension,
+    ) -> Result<()> {
+        internal_err!("an expression has the operator {}", plan.name())
+    }
+
+    fn try_decode(
+        &self,
+        _: &[u8],
+        _: &[Arc<dyn ExecutionPlan>],
+        _: &TaskContext,
+        _: &dyn PhysicalProtoConverterExtension,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        internal_err!("an expression has an operator")
+    }
+
+    fn try_encode_udf(&self, function: &ScalarUDF, buffer: &mut Vec<u8>) -> Result<()> {
+        buffer.extend_from_slice(ValueSet::find(function).map_or(&[], ValueSet::get_encoding));
+        Ok(())
+    }
+
+    fn try_decode_udf(&self, name: &str, encoded: &[u8]) -> Result<Arc<ScalarUDF>> {
+        if encoded.is_empty() {
+            return not_impl_err!("function {name} is unknown to this worker");
+        }
+        Ok(Arc::new(ValueSet::decode(encoded)?.into()))
     }
 }
 

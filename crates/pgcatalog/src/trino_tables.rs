@@ -162,7 +162,7 @@ impl Entry {
             "table_type" if *namespace == INFORMATION_SCHEMA => "BASE TABLE",
             "table_type" => "TABLE",
             "view_definition" => self.view_text.as_deref()?,
-            "column_name" => column?.name(),
+            "column_name" => return Some(column?.name().to_lowercase()),
             "comment" | "remarks" => get_column_comment(column?)?,
             "is_nullable" if column?.is_nullable() => "YES",
             "is_nullable" => "NO",

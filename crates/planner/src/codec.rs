@@ -21,7 +21,7 @@ use prost::Message;
 use serde::{Deserialize, Serialize};
 use shoal_core::StageInput;
 use shoal_scan::{ScanSpec, Split, TableScanExec};
-use shoal_sql::ValueSet;
+use shoal_sql::FunctionCodec;
 
 use crate::claims::{decode_scan_ranges, encode_scan_ranges};
 use crate::fragment::{decode_schema, encode_schema};
@@ -94,17 +94,12 @@ impl PhysicalExtensionCodec for OperatorCodec {
         create_operator(operator, decode_schema(schema)?, inputs, context)
     }
 
-    /// Any other function is found by its name.
     fn try_encode_udf(&self, function: &ScalarUDF, buffer: &mut Vec<u8>) -> Result<()> {
-        buffer.extend_from_slice(ValueSet::find(function).map_or(&[], ValueSet::get_encoding));
-        Ok(())
+        FunctionCodec.try_encode_udf(function, buffer)
     }
 
     fn try_decode_udf(&self, name: &str, encoded: &[u8]) -> Result<Arc<ScalarUDF>> {
-        if encoded.is_empty() {
-            return not_impl_err!("function {name} is unknown to this worker");
-        }
-        Ok(Arc::new(ValueSet::decode(encoded)?.into()))
+        FunctionCodec.try_decode_udf(name, encoded)
     }
 }
 

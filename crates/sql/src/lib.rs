@@ -45,8 +45,8 @@ pub use session::{
 pub use shoal_functions::error::convert_error;
 pub use shoal_functions::interval_fields::IntervalFields;
 pub use shoal_functions::result_size::set_memory_probe;
-pub use shoal_functions::trino::types::TrinoType;
-pub use shoal_functions::value_set::ValueSet;
+pub use shoal_functions::trino::types::{TYPE_KEY as TRINO_TYPE_KEY, TrinoType};
+pub use shoal_functions::value_set::{FunctionCodec, ValueSet};
 pub use tables::views::binding::ViewBinding;
 pub use tables::views::creation::{CREATION_BINDING_KEY, CreationBinding};
 pub use tables::views::{View, ViewText};

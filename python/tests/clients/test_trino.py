@@ -82,7 +82,8 @@ def test_use_and_listings(client):
     assert fetch_rows(client, "SHOW TABLES LIKE 'ship%'") == [["shipments"]]
     fetch_rows(client, 'USE iceberg."Billing"')
     assert fetch_rows(client, "SHOW TABLES FROM iceberg.billing") == [["samples"]]
-    columns = [[it[0], name, "", ""] for it, name in zip(SAMPLE_COLUMNS, SAMPLE_TYPES, strict=True)]
+    pairs = zip(SAMPLE_COLUMNS, SAMPLE_TYPES, strict=True)
+    columns = [[it[0].lower(), name, "", ""] for it, name in pairs]
     assert fetch_rows(client, "DESCRIBE SAMPLES") == columns
     assert fetch_rows(client, "SELECT quantity FROM iceberg.billing.samples") == [[-7]]
 

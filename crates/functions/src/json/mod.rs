@@ -4,6 +4,7 @@ pub mod binary;
 pub mod builders;
 pub mod operators;
 
+use std::borrow::Cow;
 use std::fmt;
 use std::sync::Arc;
 
@@ -45,7 +46,7 @@ pub const EXTRACT: Kernel = Kernel::new("pg.json_extract", |arguments| {
                 // Of two members with one key, Trino takes the first and PostgreSQL the last.
                 let member =
                     list_members(parent).and_then(|it| it.into_iter().find(|it| it.0 == step));
-                member.map(|(_, value)| value).or_else(|| get_element(parent, step))
+                member.map(|(_, value)| value).or_else(|| get_element(parent, &step))
             });
         }
         Ok(value.map(|value| remove_white_space(value.get())))
@@ -176,24 +177,30 @@ fn follow_path<'a, 'b>(
 }
 
 /// Parses `$` followed by any of `.key`, `[index]`, `["key"]` and `['key']`.
-pub(crate) fn parse_path(path: &str) -> Result<Vec<&str>> {
+pub(crate) fn parse_path(path: &str) -> Result<Vec<Cow<'_, str>>> {
     let parse = || {
         let (mut steps, mut rest) = (Vec::new(), path.strip_prefix('$')?);
         while !rest.is_empty() {
+            if let Some(quoted) = rest.strip_prefix("[\"") {
+                let key;
+                (key, rest) = split_quoted_key(quoted)?;
+                steps.push(key.into());
+                continue;
+            }
             let step;
-            (step, rest) = if let Some(quoted) = rest.strip_prefix("[\"") {
-                quoted.split_once("\"]").filter(|(key, _)| !key.contains('\\'))?
-            } else if let Some(quoted) = rest.strip_prefix("['") {
+            (step, rest) = if let Some(quoted) = rest.strip_prefix("['") {
                 quoted.split_once("']")?
             } else if let Some(index) = rest.strip_prefix('[') {
-                index.split_once(']').filter(|(index, _)| index.parse::<u32>().is_ok())?
+                index.split_once(']').filter(|(index, _)| {
+                    !index.is_empty() && index.chars().all(|it| it.is_alphanumeric() || it == '_')
+                })?
             } else {
                 let key = rest.strip_prefix('.')?;
                 let is_end = |it: char| !it.is_alphanumeric() && !matches!(it, '_' | ':');
                 Some(key.split_at(key.find(is_end).unwrap_or(key.len())))
                     .filter(|(key, _)| !key.is_empty())?
             };
-            steps.push(step);
+            steps.push(step.into());
         }
         Some(steps)
     };
@@ -202,6 +209,18 @@ pub(crate) fn parse_path(path: &str) -> Result<Vec<&str>> {
             format!("JSON path {path:?} must be $ followed by .key, [\"key\"] or [index]");
         wrap_error(ErrorKind::InvalidParameter, message)
     })
+}
+
+/// Returns the key before `"]`, in which a backslash escapes a quote or itself, and the rest of `text`.
+fn split_quoted_key(text: &str) -> Option<(String, &str)> {
+    let (mut key, mut characters) = (String::new(), text.chars());
+    loop {
+        key.push(match characters.next()? {
+            '"' => return Some((key, characters.as_str().strip_prefix(']')?)),
+            '\\' => characters.next().filter(|it| matches!(it, '"' | '\\'))?,
+            other => other,
+        });
+    }
 }
 
 fn remove_white_space(json: &str) -> String {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ListBuilder, StringViewBuilder};
 use datafusion::common::Result;
+use itertools::Itertools;
 use regex_automata::Input;
 use regex_automata::meta::Regex;
 use regex_automata::util::captures::Captures;
@@ -43,14 +44,30 @@ impl Pattern {
         while let Some(character) = characters.next() {
             match character {
                 '\\' => {
-                    write_escape(&mut pattern, characters.next());
+                    let name = characters.next();
+                    write_escape(&mut pattern, name);
+                    if matches!(name, Some('p' | 'P' | 'x')) && characters.peek() == Some(&'{') {
+                        pattern.extend(characters.by_ref().take_while_inclusive(|it| *it != '}'));
+                    }
                     continue;
                 }
                 '[' => class_depth += 1,
                 ']' => class_depth = class_depth.saturating_sub(1),
                 '$' if class_depth == 0 => has_end_anchor = true,
                 '*' | '+' | '?' if class_depth == 0 && characters.peek() == Some(&'+') => {
-                    return Err(create_pattern_error("a possessive quantifier"));
+                    return Err(create_syntax_error("a possessive quantifier"));
+                }
+                '}' if class_depth == 0
+                    && characters.peek() == Some(&'+')
+                    && pattern
+                        .trim_end_matches(|it| matches!(it, '0'..='9' | ','))
+                        .ends_with('{') =>
+                {
+                    return Err(create_syntax_error("a possessive quantifier"));
+                }
+                // The library has these operators of sets, and Java does not.
+                '-' | '~' if class_depth > 0 && characters.peek() == Some(&character) => {
+                    return Err(create_syntax_error(format!("{character}{character} in a class")));
                 }
                 _ => {}
             }
@@ -60,7 +77,7 @@ impl Pattern {
         let (pattern, lookarounds) = inline_lookarounds(pattern);
         let tree = regex_syntax::parse(&pattern).map_err(create_syntax_error)?;
         super::check_group_memory(&tree)?;
-        let regex = Regex::builder().build_from_hir(&tree).map_err(create_pattern_error)?;
+        let regex = Regex::builder().build_from_hir(&tree).map_err(create_syntax_error)?;
         let tester = Tester::new(&pattern, count_positions(&tree));
         Ok(Self {
             regex,
@@ -77,9 +94,7 @@ impl Pattern {
         consume: impl FnOnce(&mut dyn Iterator<Item = Captures>) -> T,
     ) -> Result<T> {
         if self.has_end_anchor && text.ends_with('\n') {
-            return Err(create_pattern_error(
-                r"$ on text that ends with a newline; use \z or (?m)",
-            ));
+            return Err(create_syntax_error(r"$ on text that ends with a newline; use \z or (?m)"));
         }
         let result = consume(&mut self.find_matches(text));
         self.tester.take_error().map(|()| result)

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use datafusion::common::Result;
 use itertools::Itertools;
 
-use super::strings::find_range;
+use super::strings::{find_range, join_texts};
 use super::value::Value;
 use super::{create_argument_error, expect_count};
 use crate::Kernel;
@@ -13,6 +13,8 @@ use crate::result_size::check_allocation;
 
 /// Trino's limit on the result of `sequence` and `repeat`.
 pub(super) const MAX_GENERATED_COUNT: usize = 10_000;
+/// Trino's limit on the `size` of `combinations`.
+const MAX_COMBINATION_SIZE: i64 = 5;
 
 pub(super) const KERNELS: &[Kernel] = &[
     define_kernel!("subscript", |[collection, key]| {
@@ -41,9 +43,6 @@ pub(super) const KERNELS: &[Kernel] = &[
     }),
     define_kernel!("contains", |[array, value]| combine_matches(
         array.as_list().iter().map(|it| it.test_equality(value))
-    )),
-    define_kernel!("any_true", |[array]| combine_matches(
-        array.as_list().iter().map(Value::as_boolean)
     )),
     define_kernel!("arrays_overlap", |[left, right]| {
         let [left, right] = [left, right].map(|it| BTreeSet::from_iter(it.as_list()));
@@ -84,38 +83,6 @@ pub(super) const KERNELS: &[Kernel] = &[
     define_kernel!("array_sort", |[array]| Value::from_iter(
         array.as_list().iter().sorted().cloned()
     )),
-    // `(array, the comparator's results for all pairs of its elements)`.
-    define_kernel!("array_sort_by", |[array, results]| {
-        let (elements, results) = (array.as_list(), results.as_list());
-        if results.iter().any(|it| it.is_null() || !(-1..=1).contains(&it.as_integer())) {
-            return Err(create_argument_error(
-                "the comparator of array_sort must return -1, 0 or 1",
-            ));
-        }
-        // Counting the lesser elements is stable, and accepts a comparator that is not an order.
-        let count_lesser = |index: &usize| {
-            results[index * elements.len()..][..elements.len()]
-                .iter()
-                .filter(|it| it.as_integer() > 0)
-                .count()
-        };
-        Value::from_iter(
-            (0..elements.len()).sorted_by_cached_key(count_lesser).map(|it| elements[it].clone()),
-        )
-    }),
-    define_kernel!("list_pairs", |[array]| {
-        check_allocation(
-            "array_sort",
-            array.estimate_size_bytes().saturating_mul(2 * array.as_list().len()),
-        )?;
-        Value::from_iter(
-            array
-                .as_list()
-                .iter()
-                .cartesian_product(array.as_list())
-                .map(|it| vec![it.0.clone(), it.1.clone()]),
-        )
-    }),
     define_kernel!("array_min", |[array]| array
         .as_list()
         .iter()
@@ -143,6 +110,12 @@ pub(super) const KERNELS: &[Kernel] = &[
     }),
     // The order is that of the reversed positions.
     define_kernel!("combinations", |[array, size]| {
+        if size.as_integer() > MAX_COMBINATION_SIZE {
+            return Err(create_argument_error(format!(
+                "size {} of combinations exceeds {MAX_COMBINATION_SIZE}",
+                size.as_integer()
+            )));
+        }
         let combinations = (0..array.as_list().len())
             .combinations(expect_count(size, "size", 0)?)
             .take(MAX_GENERATED_COUNT + 1)
@@ -162,7 +135,7 @@ pub(super) const KERNELS: &[Kernel] = &[
     }),
     define_kernel!("array_join", nullable |[array, delimiter, replacement @ ..]| {
         let texts = array.as_list().iter().filter_map(|it| if it.is_null() { replacement.first() } else { Some(it) });
-        [array, delimiter].into_iter().chain(replacement).all(|it| !it.is_null()).then(|| texts.map(Value::as_text).join(delimiter.as_text()))
+        [array, delimiter].into_iter().chain(replacement).all(|it| !it.is_null()).then(|| join_texts("array_join", texts, delimiter)).transpose()?
     }),
     define_kernel!("array_concat", |arrays| Value::from_iter(
         arrays.iter().flat_map(Value::as_list).cloned()

@@ -7,14 +7,14 @@ use regex_automata::meta::Regex;
 use shoal_core::ErrorKind;
 
 use super::arrays::create_map;
-use super::datetime::{combine_fields, convert_from_local, round_time};
+use super::datetime::{combine_fields, convert_from_date, convert_from_local, round_time};
 use super::encodings::find_group;
-use super::formatting::format_scalar;
+use super::formatting::{format_scalar, widen_real};
 use super::types::TrinoType;
 use super::value::Value;
 use super::zones::Zone;
 use super::{create_unsupported_error, json, map_rows};
-use crate::calendar::{MICROS_PER_DAY, convert_to_first_instant, convert_to_local, get_offset};
+use crate::calendar::{MICROS_PER_DAY, convert_to_first_instant, convert_to_local};
 use crate::error::wrap_error;
 use crate::fallible::catch_data_error;
 use crate::numeric::{rescale, split_decimal};
@@ -23,9 +23,13 @@ use crate::{Arguments, Kernel};
 const TIME_PATTERN: &str = r"(?<hour>[0-9]{1,2}):(?<minute>[0-9]{1,2})(?::(?<second>[0-9]{1,2})(?:\.(?<fraction>[0-9]+))?)?";
 static TIME: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(&format!("^{TIME_PATTERN}$")).expect("the pattern is valid"));
+static DATE: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new("^(?<year>[-+]?[0-9]+)-(?<month>[0-9]{1,2})-(?<day>[0-9]{1,2})$")
+        .expect("the pattern is valid")
+});
 static TIMESTAMP: LazyLock<Regex> = LazyLock::new(|| {
     let date = "(?<year>[-+]?[0-9]{4,})-(?<month>[0-9]{1,2})-(?<day>[0-9]{1,2})";
-    Regex::new(&format!(r"^{date}(?<rest> (?:{TIME_PATTERN})?\s*(?<zone>.+)?)?$"))
+    Regex::new(&format!(r"^{date}(?: (?:{TIME_PATTERN})?\s*(?<zone>.+)?)?$"))
         .expect("the pattern is valid")
 });
 
@@ -128,7 +132,7 @@ fn convert_number(value: &Value, source: &TrinoType, target: &TrinoType) -> Opti
             Some((value.round() as i128, 0)).filter(|_| value.is_finite())
         }
         Value::Float(value) if *source == TrinoType::Real => {
-            split_decimal(&format!("{:e}", value as f32))
+            split_decimal(&format!("{:e}", widen_real(value)))
         }
         Value::Float(value) => split_decimal(&format!("{value:e}")),
         _ => Some((value.as_integer().into(), 0)),
@@ -201,13 +205,15 @@ fn parse_value(text: &str, target: &TrinoType, session_zone: &Zone) -> Result<Op
 
 fn parse_time(text: &str, target: &TrinoType, session_zone: &Zone) -> Result<Option<Value>> {
     use TrinoType::{Time, Timestamp, TimestampTz};
-    let Some(get_field) = find_group(if let Time(_) = target { &TIME } else { &TIMESTAMP }, text)
-    else {
-        return Ok(None);
+    let pattern = match target {
+        TrinoType::Date => &DATE,
+        Time(_) => &TIME,
+        _ => &TIMESTAMP,
     };
+    let Some(get_field) = find_group(pattern, text) else { return Ok(None) };
     let Some((local, next_digit)) = combine_fields(&get_field) else { return Ok(None) };
     let (&Time(precision) | &Timestamp(precision) | &TimestampTz(precision, _)) = target else {
-        return Ok(get_field("rest").is_empty().then(|| (local / MICROS_PER_DAY).into()));
+        return Ok(Some((local / MICROS_PER_DAY).into()));
     };
     if precision > 6 && get_field("fraction").chars().skip(6).any(|it| it != '0') {
         return Err(create_unsupported_error(format!(
@@ -244,9 +250,8 @@ fn convert_time(
         (TimestampTz(..), &TimestampTz(precision, _)) => {
             Value::Zoned(round_time(utc, precision), zone.name)
         }
-        // The offset is that of midnight in UTC.
         (Date, TimestampTz(..)) => {
-            Value::Zoned(local - get_offset(local, &session_zone.rules), session_zone.name.clone())
+            Value::Zoned(convert_from_date(local, session_zone), session_zone.name.clone())
         }
         (_, &TimestampTz(precision, _)) => Value::Zoned(
             convert_from_local(round_time(local, precision), &session_zone.rules)?,

@@ -1,14 +1,15 @@
 //! Formats and parses timestamps by the patterns of Joda-Time and of MySQL.
 
-use std::collections::HashMap;
 use std::fmt::Write;
 
 use arrow::array::ArrayRef;
-use chrono::{Datelike, NaiveDate, NaiveDateTime, Timelike, Weekday};
+use chrono::{Datelike, NaiveDateTime, Timelike};
 use datafusion::common::Result;
 use itertools::Itertools;
 
+use super::date_fields::combine_fields;
 use super::datetime::{convert_existing_time, format_offset, get_rules, round_time};
+use super::locales::Locale;
 use super::value::Value;
 use super::zones::Zone;
 use super::{create_argument_error, create_unsupported_error, map_rows};
@@ -16,22 +17,8 @@ use crate::calendar::{convert_to_local, get_offset, split_timestamp};
 use crate::time_zone::TimeZone;
 use crate::{Arguments, Kernel};
 
-const MONTHS: [&str; 12] = [
-    "January",
-    "February",
-    "March",
-    "April",
-    "May",
-    "June",
-    "July",
-    "August",
-    "September",
-    "October",
-    "November",
-    "December",
-];
-const WEEKDAYS: [&str; 7] =
-    ["Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday", "Sunday"];
+/// The most repetitions of a letter. The formatter's limit on a width is above this.
+const MAX_FIELD_WIDTH: usize = 10_000;
 /// The zones whose abbreviations Java shares with the IANA database.
 const NAMED_REGIONS: [&str; 6] =
     ["America/", "Asia/Kolkata", "Asia/Shanghai", "Asia/Tokyo", "Australia/", "Europe/"];
@@ -40,19 +27,27 @@ const MYSQL_SPECIFIERS: &str = "a=EEE,b=MMM,c=M,d=dd,e=d,f=SSSSSS,H=HH,h=hh,I=hh
     r=hh:mm:ss a,S=ss,s=ss,T=HH:mm:ss,v=ww,W=EEEE,x=xxxx,Y=yyyy,y=yy";
 
 pub(super) const KERNELS: &[Kernel] = &[
-    // `(pattern, timestamp with or without a zone)`.
+    // `(pattern, locale, timestamp with or without a zone)`.
     Kernel::new("pg.trino_date_format", |it| {
-        apply_pattern(it, parse_mysql_pattern, |items, values| format_timestamp(items, &values[0]))
+        apply_pattern(it, parse_mysql_pattern, |items, locale, values| {
+            format_timestamp(items, locale, &values[0])
+        })
     }),
     Kernel::new("pg.trino_format_datetime", |it| {
-        apply_pattern(it, parse_joda_pattern, |items, values| format_timestamp(items, &values[0]))
+        apply_pattern(it, parse_joda_pattern, |items, locale, values| {
+            format_timestamp(items, locale, &values[0])
+        })
     }),
-    // `(pattern, text, default zone, the first year that two digits denote)`.
+    // `(pattern, locale, text, default zone, the first year that two digits denote)`.
     Kernel::new("pg.trino_date_parse", |it| {
-        apply_pattern(it, parse_mysql_pattern, |items, values| parse_timestamp(items, values, true))
+        apply_pattern(it, parse_mysql_pattern, |items, locale, values| {
+            parse_timestamp(items, locale, values, true)
+        })
     }),
     Kernel::new("pg.trino_parse_datetime", |it| {
-        apply_pattern(it, parse_joda_pattern, |items, values| parse_timestamp(items, values, false))
+        apply_pattern(it, parse_joda_pattern, |items, locale, values| {
+            parse_timestamp(items, locale, values, false)
+        })
     }),
 ];
 
@@ -67,26 +62,37 @@ impl Item {
     fn is_numeric(self) -> bool {
         matches!(self, Self::Field(letter, count) if !"EaZz".contains(letter) && (letter != 'M' || count < 3))
     }
+
+    /// Returns the abbreviations and the full names of the values, unless the item has none.
+    fn list_names(self, locale: Locale) -> Result<Option<[&'static [&'static str]; 2]>> {
+        Ok(Some(match self {
+            Self::Field('M', 3..) => locale.get_symbols()?.months.each_ref().map(Vec::as_slice),
+            Self::Field('E', _) => locale.get_symbols()?.weekdays.each_ref().map(Vec::as_slice),
+            Self::Field('a', _) => [&locale.get_symbols()?.half_days[..]; 2],
+            _ => return Ok(None),
+        }))
+    }
 }
 
 /// Compiles argument 0 whenever it changes, and applies it to the others.
 fn apply_pattern(
     arguments: &Arguments,
     compile: fn(&str) -> Result<Vec<Item>>,
-    apply: fn(&[Item], &[Value]) -> Result<Value>,
+    apply: fn(&[Item], Locale, &[Value]) -> Result<Value>,
 ) -> Result<ArrayRef> {
     let (mut pattern, mut items) = (String::new(), Vec::new());
+    let locale = Locale::new(arguments.get_literal(1));
     map_rows(arguments, true, &mut |values| {
         if values[0].as_text() != pattern {
             (pattern, items) = (values[0].as_text().to_owned(), compile(values[0].as_text())?);
         }
-        apply(&items, &values[1..])
+        apply(&items, locale, &values[2..])
     })
 }
 
 /// Formats a timestamp with or without a zone by a `pattern` of Joda-Time.
-pub(super) fn format_by_pattern(pattern: &str, value: &Value) -> Result<String> {
-    Ok(format_timestamp(&parse_joda_pattern(pattern)?, value)?.as_text().to_owned())
+pub(super) fn format_by_pattern(pattern: &str, locale: Locale, value: &Value) -> Result<String> {
+    Ok(format_timestamp(&parse_joda_pattern(pattern)?, locale, value)?.as_text().to_owned())
 }
 
 fn parse_joda_pattern(pattern: &str) -> Result<Vec<Item>> {
@@ -97,6 +103,10 @@ fn parse_joda_pattern(pattern: &str) -> Result<Vec<Item>> {
             items.extend(vec![Item::Literal(character); count / 2]);
         } else if is_in_quotes || !character.is_ascii_alphabetic() {
             items.extend(vec![Item::Literal(character); count]);
+        } else if count > MAX_FIELD_WIDTH {
+            return Err(create_unsupported_error(format!(
+                "a field of over {MAX_FIELD_WIDTH} letters"
+            )));
         } else if "yYxMwDdEeaHhKkmsSZz".contains(character) && (character != 'z' || count < 4) {
             items.push(Item::Field(character, count));
         } else {
@@ -126,21 +136,16 @@ fn parse_mysql_pattern(pattern: &str) -> Result<Vec<Item>> {
     Ok(items)
 }
 
-fn format_timestamp(items: &[Item], value: &Value) -> Result<Value> {
+fn format_timestamp(items: &[Item], locale: Locale, value: &Value) -> Result<Value> {
     let (rules, has_zone) = (get_rules(value)?, matches!(value, Value::Zoned(..)));
     let utc = round_time(value.as_integer(), 3);
     let (time, mut output) = (split_timestamp(convert_to_local(utc, &rules)?)?, String::new());
-    let select_name = |name: &'static str, count| if count >= 4 { name } else { &name[..3] };
     for item in items {
         match *item {
             Item::Literal(character) => output.push(character),
-            Item::Field('M', count @ 3..) => {
-                output += select_name(MONTHS[time.month0() as usize], count)
+            Item::Field(letter, count) if let Some(names) = item.list_names(locale)? => {
+                output += names[usize::from(count >= 4)][get_number(&time, letter) as usize - 1]
             }
-            Item::Field('E', count) => {
-                output += select_name(WEEKDAYS[time.weekday() as usize], count)
-            }
-            Item::Field('a', _) => output += if time.hour() < 12 { "AM" } else { "PM" },
             Item::Field('S', count) => write!(
                 output,
                 "{:0<count$.count$}",
@@ -173,7 +178,10 @@ fn format_timestamp(items: &[Item], value: &Value) -> Result<Value> {
             Item::Field(letter @ ('y' | 'Y' | 'x'), 2) => {
                 write!(output, "{:02}", get_number(&time, letter).abs() % 100)?
             }
-            Item::Field(letter, count) => write!(output, "{:0count$}", get_number(&time, letter))?,
+            Item::Field(letter, count) => {
+                let number = get_number(&time, letter);
+                write!(output, "{}{:0count$}", if number < 0 { "-" } else { "" }, number.abs())?
+            }
         }
     }
     Ok(output.into())
@@ -181,13 +189,15 @@ fn format_timestamp(items: &[Item], value: &Value) -> Result<Value> {
 
 fn get_number(time: &NaiveDateTime, letter: char) -> i32 {
     (match letter {
-        'y' | 'Y' => return time.year(),
+        'y' => return time.year(),
+        'Y' => time.year_ce().1,
         'x' => return time.iso_week().year(),
         'M' => time.month(),
         'w' => time.iso_week().week(),
         'D' => time.ordinal(),
         'd' => time.day(),
-        'e' => time.weekday().number_from_monday(),
+        'E' | 'e' => time.weekday().number_from_monday(),
+        'a' => time.hour() / 12 + 1,
         'H' => time.hour(),
         'h' => time.hour12().1,
         'K' => time.hour() % 12,
@@ -198,10 +208,16 @@ fn get_number(time: &NaiveDateTime, letter: char) -> i32 {
 }
 
 /// MySQL's parser ignores the zone, and its years have four digits at most.
-fn parse_timestamp(items: &[Item], values: &[Value], is_mysql: bool) -> Result<Value> {
-    let (text, first_year) = (values[0].as_text(), values[2].as_integer() as u32);
-    let parsed = read_fields(items, text, first_year, is_mysql)
-        .and_then(|(fields, zone)| Some((combine_fields(&fields)?, zone)));
+fn parse_timestamp(
+    items: &[Item],
+    locale: Locale,
+    values: &[Value],
+    is_mysql: bool,
+) -> Result<Value> {
+    let (text, first_year) = (values[0].as_text(), values[2].as_integer() as i32);
+    items.iter().try_for_each(|it| it.list_names(locale).map(drop))?;
+    let parsed = read_fields(items, locale, text, first_year, is_mysql)
+        .and_then(|(fields, zone)| Some((combine_fields(fields)?, zone)));
     let (local, zone) = parsed.ok_or_else(|| {
         create_argument_error(format!("{text:?} does not match the date pattern"))
     })?;
@@ -221,26 +237,28 @@ fn parse_timestamp(items: &[Item], values: &[Value], is_mysql: bool) -> Result<V
     Ok(Value::Zoned(convert_existing_time(local, &zone)?, zone.name))
 }
 
-/// Returns the number of each field by its letter, and the text of the zone.
+/// The letter and the number of each field, and the text of the zone.
+type ParsedFields<'a> = (Vec<(char, i32)>, Option<&'a str>);
+
+/// Returns the length of the longest of `names` that starts `text` in any case, and its number.
+fn find_name(names: [&[&str]; 2], text: &str) -> Option<(usize, i32)> {
+    let names = names.into_iter().flat_map(|it| it.iter().zip(1..));
+    let matches = names.filter(|(name, _)| {
+        let start = text.get(..name.len()).unwrap_or_default();
+        start.chars().flat_map(char::to_lowercase).eq(name.chars().flat_map(char::to_lowercase))
+    });
+    matches.map(|(name, number)| (name.len(), number)).max()
+}
+
 fn read_fields<'a>(
     items: &[Item],
+    locale: Locale,
     mut text: &'a str,
-    first_year: u32,
+    first_year: i32,
     is_mysql: bool,
-) -> Option<(HashMap<char, u32>, Option<&'a str>)> {
-    let (mut fields, mut zone) = (HashMap::new(), None);
+) -> Option<ParsedFields<'a>> {
+    let (mut fields, mut zone) = (Vec::new(), None);
     for (index, item) in items.iter().enumerate() {
-        let find_name = |names: &[&str]| {
-            let names = names.iter().zip(1..).flat_map(|(name, number)| {
-                [(*name, number), (name.get(..3).unwrap_or(name), number)]
-            });
-            names
-                .into_iter()
-                .find(|it| {
-                    text.get(..it.0.len()).is_some_and(|start| start.eq_ignore_ascii_case(it.0))
-                })
-                .map(|it| (it.0.len(), it.1))
-        };
         let (letter, (length, number)) = match *item {
             Item::Literal(character) => (
                 ' ',
@@ -252,9 +270,9 @@ fn read_fields<'a>(
                     0,
                 ),
             ),
-            Item::Field('M', 3..) => ('M', find_name(&MONTHS)?),
-            Item::Field('E', _) => ('e', find_name(&WEEKDAYS)?),
-            Item::Field('a', _) => ('a', find_name(&["AM", "PM"])?),
+            Item::Field(letter, _) if let Ok(Some(names)) = item.list_names(locale) => {
+                (if letter == 'E' { 'e' } else { letter }, find_name(names, text)?)
+            }
             Item::Field(letter @ ('Z' | 'z'), count) => {
                 let name = &text[..text
                     .find(|it: char| !it.is_alphanumeric() && !"+-:/_".contains(it))
@@ -283,9 +301,12 @@ fn read_fields<'a>(
                     'e' => 1,
                     _ => 2,
                 };
-                let digits =
-                    &text[..text.bytes().take(max_length).take_while(u8::is_ascii_digit).count()];
-                let number: u32 = if letter == 'S' && !digits.is_empty() {
+                let sign_length = usize::from(
+                    "yx".contains(letter) && count != 2 && text.starts_with(['+', '-']),
+                );
+                let digits = text.bytes().skip(sign_length).take(max_length);
+                let digits = &text[..sign_length + digits.take_while(u8::is_ascii_digit).count()];
+                let number: i32 = if letter == 'S' && !digits.is_empty() {
                     format!("{digits:0<3.3}").parse().ok()?
                 } else {
                     digits.parse().ok()?
@@ -298,44 +319,10 @@ fn read_fields<'a>(
                 (if letter == 'Y' { 'y' } else { letter }, (digits.len(), number))
             }
         };
-        fields.insert(letter, number);
+        if letter != ' ' {
+            fields.push((letter, number));
+        }
         text = &text[length..];
     }
     text.is_empty().then_some((fields, zone))
-}
-
-fn combine_fields(fields: &HashMap<char, u32>) -> Option<i64> {
-    let get = |letter| fields.get(&letter).copied();
-    // Joda-Time's default year for a month or a day is a leap year.
-    let year = get('y').unwrap_or(if get('M').or(get('d')).is_some() { 2000 } else { 1970 }) as i32;
-    let mut date = match (get('x'), get('D')) {
-        (Some(year), _) => NaiveDate::from_isoywd_opt(year as i32, 1, Weekday::Mon)?,
-        (_, Some(ordinal)) => NaiveDate::from_yo_opt(year, ordinal)?,
-        _ => NaiveDate::from_ymd_opt(year, get('M').unwrap_or(1), get('d').unwrap_or(1))?,
-    };
-    if get('w').or(get('e')).is_some() {
-        let weekday = get('e')
-            .map_or(Some(Weekday::Mon), |it| Weekday::try_from(it.checked_sub(1)? as u8).ok())?;
-        date = NaiveDate::from_isoywd_opt(
-            date.iso_week().year(),
-            get('w').unwrap_or(date.iso_week().week()),
-            weekday,
-        )?;
-    }
-    let hour = match (get('H'), get('k'), get('h'), get('K')) {
-        (Some(hour), ..) => hour,
-        (_, Some(hour @ 1..=24), ..) => hour % 24,
-        (_, None, Some(hour @ 1..=12), _) | (_, None, None, Some(hour @ ..12)) => {
-            hour % 12 + 12 * (get('a').unwrap_or(1) - 1)
-        }
-        (_, None, None, None) => 12 * (get('a').unwrap_or(1) - 1),
-        _ => return None,
-    };
-    let time = date.and_hms_milli_opt(
-        hour,
-        get('m').unwrap_or(0),
-        get('s').unwrap_or(0),
-        get('S').unwrap_or(0),
-    )?;
-    Some(time.and_utc().timestamp_micros())
 }

@@ -52,6 +52,14 @@ pub(super) const KERNELS: &[Kernel] = &[
             convert_from_local(local, &zone.rules)
         })
     }),
+    // `(instant, zone) -> timestamp`, with which Trino's optimiser compares a column of dates.
+    Kernel::new("pg.trino_to_date_bound", |arguments| {
+        arguments.map_with_compiled::<Timestamps, Timestamps, _>(Zone::parse, |utc, zone| {
+            let local = convert_to_local(utc, &zone.rules)?;
+            let midnight = local - local.rem_euclid(MICROS_PER_DAY);
+            Ok(midnight + utc.cmp(&convert_from_date(midnight, zone)) as i64)
+        })
+    }),
     // `(instant, zone, literal unit) -> instant`.
     Kernel::new("pg.trino_date_trunc", |arguments| {
         let unit = Field::parse(arguments.get_literal(2))?;
@@ -299,6 +307,11 @@ pub(super) fn combine_fields<'a>(get_field: impl Fn(&str) -> &'a str) -> Option<
         + i64::from(minute) * MICROS_PER_MINUTE
         + i64::from(second) * MICROS_PER_SECOND;
     Some((calendar::get_midnight(date) + time + tenths / 10, tenths % 10))
+}
+
+/// Returns the instant of the date that starts at `midnight`. The offset is that of midnight in UTC.
+pub(super) fn convert_from_date(midnight: i64, zone: &Zone) -> i64 {
+    midnight - get_offset(midnight, &zone.rules)
 }
 
 /// Returns the time on the wall clock, and the zone's text.

@@ -4,6 +4,7 @@ use std::fmt::LowerExp;
 
 use datafusion::common::{Result, internal_err};
 
+use super::create_unsupported_error;
 use super::datetime::round_time;
 use super::types::TrinoType;
 use super::value::Value;
@@ -20,7 +21,7 @@ pub(super) fn format_scalar(value: &Value, value_type: &TrinoType) -> Result<Str
     };
     Ok(match (value_type, value) {
         (_, Value::Boolean(value)) => value.to_string(),
-        (TrinoType::Real, &Value::Float(value)) => format_scientific(value as f32, 6),
+        (TrinoType::Real, &Value::Float(value)) => format_real(value),
         (_, &Value::Float(value)) => format_scientific(value, usize::MAX),
         (_, &Value::Decimal(digits, scale)) => format_decimal(digits, scale),
         (_, Value::Text(text)) => text.clone(),
@@ -39,6 +40,11 @@ pub(super) fn format_scalar(value: &Value, value_type: &TrinoType) -> Result<Str
         }
         (TrinoType::IntervalYearToMonth, _) => {
             format!("{}{}-{}", get_sign(integer < 0), integer.abs() / 12, integer.abs() % 12)
+        }
+        (TrinoType::IntervalDayToSecond, Value::Interval(months, _)) if *months != 0 => {
+            return Err(create_unsupported_error(
+                "a nested interval of PostgreSQL that has months",
+            ));
         }
         (TrinoType::IntervalDayToSecond, _) => {
             let micros = integer.saturating_abs();
@@ -75,6 +81,30 @@ pub(super) fn format_time(local: i64, precision: u8) -> String {
     let fraction = format!(".{:06}000000", micros % MICROS_PER_SECOND);
     let fraction = if precision == 0 { "" } else { &fraction[..=precision.into()] };
     format!("{:02}:{:02}:{:02}{fraction}", seconds / 3600, seconds / 60 % 60, seconds % 60)
+}
+
+/// Returns the double whose shortest digits are those that Java 17 prints for the `real` `value`.
+pub(super) fn widen_real(value: f64) -> f64 {
+    // A whole number keeps the digits down to a quarter of its last bit.
+    if value.fract() == 0.0 && (1.0..i64::MAX as f64).contains(&value.abs()) {
+        let magnitude = value.abs() as u64;
+        let insignificant_bits = magnitude.ilog2().saturating_sub(f32::MANTISSA_DIGITS + 1);
+        let unit = 10_u64.pow((1_u64 << insignificant_bits).ilog10());
+        return (((magnitude + unit / 2) / unit * unit) as f64).copysign(value);
+    }
+    // Otherwise there are at least two digits, and a tie in the last one goes to the even digit.
+    let shortest = format!("{:e}", value as f32);
+    let digits = shortest.bytes().take_while(|it| *it != b'e').filter(u8::is_ascii_digit);
+    let rounded = format!("{value:.0$e}", digits.count().max(2) - 1);
+    let text = if rounded.parse() == Ok(value as f32) { rounded } else { shortest };
+    text.parse().unwrap_or(value)
+}
+
+/// Follows Java's `DecimalFormat`, which rounds a tie in a whole number away from zero.
+fn format_real(value: f64) -> String {
+    let wide = widen_real(value);
+    let is_whole = (1e7..1e18).contains(&wide.abs());
+    format_scientific(if is_whole { wide * (1.0 + f64::EPSILON) } else { wide }, 6)
 }
 
 /// Returns a text such as `1.5E2`, with at most `max_fraction_digits`.

@@ -1,25 +1,47 @@
 //! JSON functions and casts. A `json` value is its text, without white space.
 
+use std::collections::BTreeMap;
+
 use datafusion::common::Result;
 use itertools::Itertools;
 use serde_json::value::RawValue;
 
 use super::arrays::create_map;
 use super::casts::{cast_value, create_cast_error};
-use super::formatting::{format_java_float, format_scalar};
+use super::formatting::{format_java_float, format_scalar, widen_real};
+use super::json_text::{
+    self, decode_string, decode_units, quote_string, quote_units, read_root, split_value,
+};
 use super::types::TrinoType;
 use super::value::Value;
 use super::zones::Zone;
 use super::{create_argument_error, create_unsupported_error};
 use crate::Kernel;
-use crate::json::{list_elements, list_members, parse_json, parse_path, quote_string};
+use crate::json::{list_elements, parse_json, parse_path};
 
 const MAX_DEPTH: usize = 128;
 
+/// The form in which a function prints JSON.
+#[derive(Clone, Copy, PartialEq)]
+enum Style {
+    /// With all members of an object, in their order.
+    Copied,
+    /// The same, without escapes for the characters beyond U+FFFF.
+    Unescaped,
+    /// The last of several equal keys gives its value to the first.
+    Merged,
+    /// The same, in the order of the keys.
+    Sorted,
+}
+
 pub(super) const KERNELS: &[Kernel] = &[
-    define_kernel!("json_parse", |[text]| normalize_json(parse_json(text.as_text())?, true, 0)?),
+    define_kernel!("json_parse", |[text]| normalize_json(
+        parse_json(text.as_text())?,
+        Style::Sorted,
+        0
+    )?),
     define_kernel!("json_extract", |[text, path]| follow_path(text, path)?
-        .map(|it| normalize_json(it, false, 0))
+        .map(|it| normalize_json(it, Style::Copied, 0))
         .transpose()?),
     define_kernel!("json_extract_scalar", |[text, path]| follow_path(text, path)?
         .and_then(get_scalar_text)),
@@ -29,28 +51,28 @@ pub(super) const KERNELS: &[Kernel] = &[
         .get()
         .starts_with(['[', '{'])),
     define_kernel!("json_array_length", |[text]| parse_array(text).map(|it| it.len())),
-    define_kernel!("json_array_contains", |[text, value]| parse_array(text).map(|elements| {
-        elements.iter().any(|element| match (value, element.get()) {
+    define_kernel!("json_array_contains", |[text, value]| {
+        let has_match = read_elements(text).any(|element| match (value, element.get()) {
             (Value::Integer(value), text) => text.parse() == Ok(*value),
             (Value::Float(value), text) => {
                 text.contains(['.', 'e', 'E']) && text.parse() == Ok(*value)
             }
             (Value::Boolean(value), text) => text.parse() == Ok(*value),
-            (value, text) => {
-                serde_json::from_str::<String>(text).is_ok_and(|it| it == value.as_text())
-            }
-        })
-    })),
+            (value, text) => text.starts_with('"') && decode_string(text) == value.as_text(),
+        });
+        (has_match || parse_array(text).is_some()).then_some(has_match)
+    }),
     // A string loses its quotes, although the result is `json`.
     define_kernel!("json_array_get", |[text, index]| {
-        let elements = parse_array(text).unwrap_or_default();
-        let index =
-            index.as_integer() + if index.as_integer() < 0 { elements.len() as i64 } else { 0 };
-        match elements.get(index as usize) {
+        let element = match index.as_integer() {
+            index @ 0.. => read_elements(text).nth(index as usize),
+            index => parse_array(text).and_then(|it| it.into_iter().rev().nth(!index as usize)),
+        };
+        match element {
             Some(element) if element.get().starts_with(['[', '{']) => {
-                Some(normalize_json(element, false, 0)?)
+                Some(normalize_json(element, Style::Unescaped, 0)?)
             }
-            element => element.copied().and_then(get_scalar_text),
+            element => element.and_then(get_scalar_text),
         }
     }),
     // `(key, json, …)`. The members have the order of Java's `HashMap`.
@@ -90,49 +112,73 @@ pub(super) const KERNELS: &[Kernel] = &[
     define_kernel!(
         "json_items",
         |[text, path]| match select_items(text.as_text(), path.as_text())? {
-            Some(items) =>
-                items.into_iter().map(|it| normalize_json(it, false, 0)).collect::<Result<_>>()?,
+            Some(items) => items
+                .into_iter()
+                .map(|it| normalize_json(it, Style::Merged, 0))
+                .collect::<Result<_>>()?,
             None => Value::Null,
         }
     ),
 ];
 
 fn parse_array(text: &Value) -> Option<Vec<&RawValue>> {
-    list_elements(parse_json(text.as_text()).ok()?)
+    list_elements(read_root(text.as_text())?)
+}
+
+/// Yields the elements of an array, up to any invalid text.
+fn read_elements(text: &Value) -> impl Iterator<Item = &RawValue> {
+    let children = json_text::list_children(text.as_text());
+    children.map_while(|it| Some(split_value(it.text).filter(|_| it.key.is_none())?.0))
 }
 
 /// Returns the elements of an array, or the values of an object.
 fn list_children(json: &RawValue) -> Vec<&RawValue> {
-    list_elements(json)
-        .or_else(|| Some(list_members(json)?.into_iter().map(|it| it.1).collect()))
-        .unwrap_or_default()
+    json_text::list_children(json.get()).map_while(|it| Some(split_value(it.text)?.0)).collect()
 }
 
+/// Yields the quoted keys and the values of an object.
+fn list_members(json: &RawValue) -> impl Iterator<Item = (&str, &RawValue)> {
+    json_text::list_children(json.get()).map_while(|it| Some((it.key?, split_value(it.text)?.0)))
+}
+
+/// Of several members with `key`, SQL/JSON takes the last.
 fn find_member<'a>(json: &'a RawValue, key: &str) -> Option<&'a RawValue> {
-    list_members(json)?.into_iter().find(|it| it.0 == key).map(|it| it.1)
+    list_members(json).filter(|it| decode_string(it.0) == key).last().map(|it| it.1)
 }
 
+/// Reads `text` only up to the end of the value at `path`, and takes the first of several equal keys.
 fn follow_path<'a>(text: &'a Value, path: &Value) -> Result<Option<&'a RawValue>> {
-    let follow_step = |parent: &'a RawValue, step: &str| match parent.get().starts_with('{') {
-        true => find_member(parent, step),
-        false => list_elements(parent)?.get(step.parse::<usize>().ok()?).copied(),
+    let follow_step = |parent: &'a str, step: &str| {
+        let position = step.parse::<usize>().ok();
+        let child = json_text::list_children(parent).enumerate().find(|(index, child)| {
+            child.key.map_or(position == Some(*index), |key| decode_string(key) == step)
+        });
+        Some(child?.1.text)
     };
     let steps = parse_path(path.as_text())?;
-    Ok(parse_json(text.as_text())
-        .ok()
-        .and_then(|root| steps.into_iter().try_fold(root, follow_step)))
+    if steps.is_empty() {
+        return Ok(read_root(text.as_text()));
+    }
+    let start = steps.iter().try_fold(text.as_text(), |parent, step| follow_step(parent, step));
+    Ok(start.and_then(split_value).map(|it| it.0))
 }
 
 /// Returns `None` for `null`, an array or an object.
 fn get_scalar_text(json: &RawValue) -> Option<String> {
-    let text = json.get();
-    serde_json::from_str(text)
-        .unwrap_or_else(|_| (!text.starts_with(['[', '{'])).then(|| text.to_owned()))
+    match json.get() {
+        text if text.starts_with('"') => Some(decode_string(text).into_owned()),
+        text => (!text.starts_with(['[', '{', 'n'])).then(|| text.to_owned()),
+    }
 }
 
 fn format_object(members: impl Iterator<Item = Result<(String, String)>>) -> Result<String> {
+    join_members(members.map_ok(|(key, json)| (quote_string(&key), json)))
+}
+
+/// The keys of `members` have their quotes.
+fn join_members(members: impl Iterator<Item = Result<(String, String)>>) -> Result<String> {
     members
-        .map_ok(|(key, json)| format!("{}:{json}", quote_string(&key)))
+        .map_ok(|(key, json)| format!("{key}:{json}"))
         .process_results(|mut it| format!("{{{}}}", it.join(",")))
 }
 
@@ -140,35 +186,37 @@ fn format_array(elements: impl Iterator<Item = Result<String>>) -> Result<String
     elements.process_results(|mut it| format!("[{}]", it.join(",")))
 }
 
-fn format_float<T: std::fmt::LowerExp + std::fmt::Debug + Into<f64> + Copy>(value: T) -> String {
-    if value.into().is_finite() {
+fn format_float(value: f64) -> String {
+    if value.is_finite() {
         format_java_float(value)
     } else {
         quote_string(&format_java_float(value))
     }
 }
 
-/// Prints `json` as Jackson does. If `sorts_keys`, the last of several equal keys decides.
-fn normalize_json(json: &RawValue, sorts_keys: bool, depth: usize) -> Result<String> {
-    let (text, normalize_child) =
-        (json.get(), |child| normalize_json(child, sorts_keys, depth + 1));
+/// Prints `json` as Jackson does.
+fn normalize_json(json: &RawValue, style: Style, depth: usize) -> Result<String> {
+    let (text, normalize_child) = (json.get(), |child| normalize_json(child, style, depth + 1));
+    let quote = |units: Vec<u16>| quote_units(units, style != Style::Unescaped);
     match text.as_bytes()[0] {
         _ if depth > MAX_DEPTH => Err(create_unsupported_error(format!(
             "JSON that is nested over {MAX_DEPTH} levels deep"
         ))),
         b'[' => format_array(list_children(json).into_iter().map(normalize_child)),
         b'{' => {
-            let mut members = list_members(json).unwrap_or_default();
-            if sorts_keys {
-                members.reverse();
-                members.sort_by(|left, right| left.0.encode_utf16().cmp(right.0.encode_utf16()));
-                members.dedup_by(|left, right| left.0 == right.0);
+            let mut members = list_members(json).map(|it| (decode_units(it.0), it.1)).collect_vec();
+            if matches!(style, Style::Merged | Style::Sorted) {
+                let mut last_values = BTreeMap::from_iter(members.iter().cloned());
+                members = match style {
+                    Style::Sorted => last_values.into_iter().collect(),
+                    _ => members.iter().filter_map(|it| last_values.remove_entry(&it.0)).collect(),
+                };
             }
-            format_object(
-                members.into_iter().map(|(key, child)| Ok((key, normalize_child(child)?))),
+            join_members(
+                members.into_iter().map(|(key, child)| Ok((quote(key), normalize_child(child)?))),
             )
         }
-        b'"' => Ok(quote_string(&get_scalar_text(json).unwrap_or_default())),
+        b'"' => Ok(quote(decode_units(text))),
         _ if let (true, Ok(number)) = (text.contains(['.', 'e', 'E']), text.parse::<f64>()) => {
             Ok(format_float(number))
         }
@@ -188,7 +236,7 @@ fn select_items<'a>(text: &'a str, path: &str) -> Result<Option<Vec<&'a RawValue
     let is_lax = is_lax.ok_or_else(|| {
         create_argument_error(format!("the JSON path {path:?} must start with lax or strict"))
     })? == 1;
-    let (mut rest, mut items) = (steps.trim(), parse_json(text).ok().map(|it| vec![it]));
+    let (mut rest, mut items) = (steps.trim(), read_root(text).map(|it| vec![it]));
     while !rest.is_empty() {
         let (is_subscript, step);
         (is_subscript, (step, rest)) =
@@ -240,7 +288,7 @@ fn select_items<'a>(text: &'a str, path: &str) -> Result<Option<Vec<&'a RawValue
 pub(super) fn convert_to_json(value: &Value, source: &TrinoType) -> Result<String> {
     match (source, value) {
         (_, Value::Null) => Ok("null".to_owned()),
-        (TrinoType::Real, &Value::Float(value)) => Ok(format_float(value as f32)),
+        (TrinoType::Real, &Value::Float(value)) => Ok(format_float(widen_real(value))),
         (_, &Value::Float(value)) => Ok(format_float(value)),
         (TrinoType::Array(element_type), _) => {
             format_array(value.as_list().iter().map(|it| convert_to_json(it, element_type)))
@@ -276,25 +324,24 @@ pub(super) fn convert_from_json(text: &str, target: &TrinoType, zone: &Zone) -> 
     let convert_part = |part: &RawValue, target| convert_from_json(part.get(), target, zone);
     let convert_scalar = |value: Value, source| cast_value(&value, &source, target, zone);
     match (target, json.get().as_bytes()[0]) {
-        (TrinoType::Json, _) => normalize_json(json, true, 0).map(Value::Text),
+        (TrinoType::Json, _) => normalize_json(json, Style::Sorted, 0).map(Value::Text),
         (_, b'n') => Ok(Value::Null),
         (TrinoType::Array(element_type), b'[') => {
             list_children(json).into_iter().map(|it| convert_part(it, element_type)).collect()
         }
         (TrinoType::Map(key_type, value_type), b'{') => {
-            let convert_member = |(key, value): (String, _)| {
+            let convert_member = |(key, value): (&str, _)| {
                 Ok((
-                    cast_value(&key.into(), &TrinoType::VARCHAR, key_type, zone)?,
+                    cast_value(
+                        &decode_string(key).as_ref().into(),
+                        &TrinoType::VARCHAR,
+                        key_type,
+                        zone,
+                    )?,
                     convert_part(value, value_type)?,
                 ))
             };
-            create_map(
-                list_members(json)
-                    .into_iter()
-                    .flatten()
-                    .map(convert_member)
-                    .collect::<Result<_>>()?,
-            )
+            create_map(list_members(json).map(convert_member).collect::<Result<_>>()?)
         }
         (TrinoType::Row(fields), b'[') if list_children(json).len() == fields.len() => {
             list_children(json)
@@ -304,7 +351,7 @@ pub(super) fn convert_from_json(text: &str, target: &TrinoType, zone: &Zone) -> 
                 .collect()
         }
         (TrinoType::Row(fields), b'{') if fields.iter().all(|it| it.0.is_some()) => {
-            let members = list_members(json).unwrap_or_default();
+            let members = list_members(json).map(|it| (decode_string(it.0), it.1)).collect_vec();
             fields
                 .iter()
                 .map(|(name, field_type)| {

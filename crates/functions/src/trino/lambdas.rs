@@ -6,19 +6,18 @@
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, ListArray, RecordBatch, RecordBatchOptions, UInt32Array,
-    new_null_array,
+    Array, ArrayRef, AsArray, BooleanArray, ListArray, RecordBatch, RecordBatchOptions,
+    UInt32Array, new_null_array,
 };
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::{concat, filter, interleave, prep_null_mask_filter, take};
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::datatypes::{DataType, Field, Int64Type, Schema};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue, internal_datafusion_err, internal_err};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::{ColumnarValue, Expr, lit};
 use datafusion::physical_expr::expressions::{Column, Literal};
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr, create_physical_expr};
-use datafusion_proto::physical_plan::DefaultPhysicalExtensionCodec;
 use datafusion_proto::physical_plan::from_proto::parse_physical_expr;
 use datafusion_proto::physical_plan::to_proto::serialize_physical_expr;
 use datafusion_proto::protobuf::PhysicalExprNode;
@@ -26,10 +25,13 @@ use itertools::Itertools;
 use prost::Message;
 use shoal_core::{Error, ErrorKind};
 
+use super::create_argument_error;
+use super::sorting::sort_lists;
 use crate::deadline::check_cancellation;
 use crate::error::{convert_error, wrap_error};
 use crate::fallible::is_data_error;
 use crate::result_size::check_allocation;
+use crate::value_set::FunctionCodec;
 use crate::{Arguments, Kernel};
 
 static CONTEXT: LazyLock<TaskContext> = LazyLock::new(|| {
@@ -99,6 +101,9 @@ pub(super) const KERNELS: &[Kernel] = &[
             &lists,
         )
     }),
+    Kernel::new("pg.trino_any_match", test_any_element),
+    // `(body of two elements, array, captures…)`.
+    Kernel::new("pg.trino_array_sort_by", sort_by_comparator),
     // `(body of a state and an element, array, initial state, captures…)`.
     Kernel::new("pg.trino_reduce", reduce_lists),
 ];
@@ -114,7 +119,7 @@ pub fn encode_body(body: Expr, fields: Vec<Field>) -> Result<Expr> {
     let body = crate::simplify::coerce_and_simplify(body, &schema)?;
     let body = create_physical_expr(&body, &schema, &Default::default(), &Default::default())?;
     Ok(lit(ScalarValue::Binary(Some(
-        serialize_physical_expr(&body, &DefaultPhysicalExtensionCodec {})?.encode_to_vec(),
+        serialize_physical_expr(&body, &FunctionCodec)?.encode_to_vec(),
     ))))
 }
 
@@ -152,7 +157,7 @@ fn decode_body<'a>(
     let schema = Schema::new(fields.collect_vec());
     let node = PhysicalExprNode::decode(bytes)
         .map_err(|error| internal_datafusion_err!("invalid lambda: {error}"))?;
-    Ok((parse_physical_expr(&node, &CONTEXT, &schema, &DefaultPhysicalExtensionCodec {})?, schema))
+    Ok((parse_physical_expr(&node, &CONTEXT, &schema, &FunctionCodec)?, schema))
 }
 
 fn evaluate_with_handler(arguments: &Arguments, handle_error: ErrorHandler) -> Result<ArrayRef> {
@@ -235,15 +240,70 @@ fn read_lists(arguments: &Arguments) -> Result<ListArray> {
 
 fn apply_to_elements(arguments: &Arguments) -> Result<(ListArray, ArrayRef)> {
     let lists = read_lists(arguments)?;
-    let rows = lists
-        .offsets()
-        .lengths()
-        .zip(0..)
-        .flat_map(|(length, row)| std::iter::repeat_n(row, length));
     let lambda = Lambda::decode(arguments, &[lists.values().data_type()], 2)?;
-    let results =
-        lambda.evaluate(vec![Arc::clone(lists.values())], &UInt32Array::from_iter_values(rows))?;
+    let results = lambda.evaluate(vec![Arc::clone(lists.values())], &list_element_rows(&lists))?;
     Ok((lists, results))
+}
+
+/// Returns the row of each element.
+fn list_element_rows(lists: &ListArray) -> UInt32Array {
+    let lengths = lists.offsets().lengths().zip(0..);
+    UInt32Array::from_iter_values(
+        lengths.flat_map(|(length, row)| std::iter::repeat_n(row, length)),
+    )
+}
+
+/// An element after the first match of its array raises no error.
+fn test_any_element(arguments: &Arguments) -> Result<ArrayRef> {
+    let lists = read_lists(arguments)?;
+    let lambda = Lambda::decode(arguments, &[lists.values().data_type()], 2)?;
+    let mut matches =
+        (0..lists.len()).map(|row| lists.is_valid(row).then_some(false)).collect_vec();
+    let test_elements = |matches: &mut [Option<bool>], elements, rows: UInt32Array| {
+        let results = lambda.evaluate(vec![elements], &rows)?;
+        for (row, result) in rows.values().iter().zip(results.as_boolean()) {
+            if result != Some(false) && matches[*row as usize] != Some(true) {
+                matches[*row as usize] = result;
+            }
+        }
+        Result::<()>::Ok(())
+    };
+    if test_elements(&mut matches, Arc::clone(lists.values()), list_element_rows(&lists)).is_err() {
+        let mut rows = (0..lists.len()).collect_vec();
+        for position in 0.. {
+            rows.retain(|row| lists.value_length(*row) > position && matches[*row] != Some(true));
+            if rows.is_empty() {
+                break;
+            }
+            let indexes = rows.iter().map(|row| (lists.offsets()[*row] + position) as u32);
+            let elements = take(lists.values(), &UInt32Array::from_iter_values(indexes), None)?;
+            test_elements(&mut matches, elements, rows.iter().map(|it| *it as u32).collect())?;
+        }
+    }
+    Ok(Arc::new(BooleanArray::from(matches)))
+}
+
+fn sort_by_comparator(arguments: &Arguments) -> Result<ArrayRef> {
+    let lists = read_lists(arguments)?;
+    let (elements, rows) = (lists.values(), list_element_rows(&lists));
+    let lambda = Lambda::decode(arguments, &[elements.data_type(); 2], 2)?;
+    let is_less = |pairs: &[(u32, u32)]| {
+        if pairs.is_empty() {
+            return Ok(Vec::new());
+        }
+        let left = UInt32Array::from_iter_values(pairs.iter().map(|it| it.0));
+        let right = UInt32Array::from_iter_values(pairs.iter().map(|it| it.1));
+        let parameters = vec![take(elements, &left, None)?, take(elements, &right, None)?];
+        let results = lambda.evaluate(parameters, take(&rows, &left, None)?.as_primitive())?;
+        let results = results.as_primitive::<Int64Type>().iter().map(|result| match result {
+            Some(result @ -1..=1) => Ok(result < 0),
+            _ => Err(create_argument_error("the comparator of array_sort must return -1, 0 or 1")),
+        });
+        results.collect()
+    };
+    let ranges = lists.offsets().windows(2).map(|it| it[0] as usize..it[1] as usize).collect_vec();
+    let order = UInt32Array::from(sort_lists(&ranges, &is_less)?);
+    create_lists(arguments, lists.offsets().clone(), take(elements, &order, None)?, &lists)
 }
 
 fn create_lists(

@@ -24,15 +24,20 @@ macro_rules! define_kernel {
 
 mod arrays;
 mod casts;
+mod date_fields;
 mod date_patterns;
 mod datetime;
 mod encodings;
 mod formatting;
 mod json;
+mod json_text;
 pub mod lambdas;
+mod locales;
 mod numbers;
+mod pattern_syntax;
 mod patterns;
 mod printf;
+mod sorting;
 mod statistics;
 mod strings;
 pub mod types;

@@ -7,6 +7,7 @@ use datafusion::common::Result;
 use regex_automata::meta::Regex;
 use regex_automata::util::captures::Captures;
 
+use super::pattern_syntax::translate_pattern;
 use super::value::Value;
 use super::{create_argument_error, create_unsupported_error, expect_count, map_rows};
 use crate::regex::java::Pattern;
@@ -24,7 +25,7 @@ type Matches<'a> = &'a mut dyn Iterator<Item = Captures>;
 pub(super) const KERNELS: &[Kernel] = &[
     define_kernel!("check_pattern", |[pattern]| match POSIX_CLASS.is_match(pattern.as_text()) {
         true => return Err(create_unsupported_error("a POSIX class in a pattern")),
-        false => pattern.clone(),
+        false => translate_pattern(pattern.as_text())?,
     }),
     Kernel::new("pg.trino_regexp_like", |it| {
         map_matches(it, |_, matches, _| Ok(matches.next().is_some().into()))

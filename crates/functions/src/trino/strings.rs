@@ -65,9 +65,13 @@ pub(super) const KERNELS: &[Kernel] = &[
         split_entries(text, separator, delimiter)?
     )?),
     define_kernel!("concat_ws", nullable |[separator, values @ ..]| {
-        let values = if let [Value::List(elements)] = values { elements } else { values };
-        (!separator.is_null()).then(|| values.iter().filter(|it| !it.is_null()).map(Value::as_text).join(separator.as_text()))
+        (!separator.is_null()).then(|| join_texts("concat_ws", values.iter().filter(|it| !it.is_null()), separator)).transpose()?
     }),
+    define_kernel!("concat_elements", |[separator, array]| join_texts(
+        "concat_ws",
+        array.as_list().iter().filter(|it| !it.is_null()),
+        separator
+    )?),
     define_kernel!("chr", |[code]| u32::try_from(code.as_integer())
         .ok()
         .and_then(char::from_u32)
@@ -139,6 +143,16 @@ pub(super) const KERNELS: &[Kernel] = &[
         Some(parts.join(", ")).filter(|it| !it.is_empty()).unwrap_or("0 seconds".to_owned())
     }),
 ];
+
+pub(super) fn join_texts<'a>(
+    function: &str,
+    texts: impl Iterator<Item = &'a Value> + Clone,
+    separator: &Value,
+) -> Result<String> {
+    let (mut texts, separator) = (texts.map(Value::as_text), separator.as_text());
+    check_allocation(function, texts.clone().map(|it| it.len() + separator.len()).sum())?;
+    Ok(texts.join(separator))
+}
 
 /// Returns the indexes that `substr` selects among `count`. A negative `start` counts from the end.
 pub(super) fn find_range(count: usize, start: &Value, length: &Value) -> std::ops::Range<usize> {

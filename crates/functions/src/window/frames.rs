@@ -44,6 +44,8 @@ const UNITS: [(&str, WindowFrameUnits); 3] = [
     ("RANGE", WindowFrameUnits::Range),
     ("GROUPS", WindowFrameUnits::Groups),
 ];
+/// The units of a `RANGE` frame that has [`FrameOptions::may_move_back`].
+const UNORDERED_RANGE: &str = "UNORDERED RANGE";
 const BOUND_KINDS: [(&str, BoundKind); 5] = [
     ("UNBOUNDED PRECEDING", BoundKind::UnboundedPreceding),
     ("PRECEDING", BoundKind::Preceding),
@@ -67,10 +69,13 @@ pub struct FrameOptions {
     pub bounds: [BoundKind; 2],
     /// The `EXCLUDE` clause.
     pub exclusion: Exclusion,
+    /// Whether a limit of a `RANGE` frame may precede that of the row before, as in Trino. A month
+    /// before 31 March at 01:00 is earlier than one before 30 March at 23:00.
+    pub may_move_back: bool,
 }
 
 /// A frame's rows before the excluded ones, the current row if only its ties are excluded, and the
-/// rows after. The limits of the first and the last never decrease from one row to the next.
+/// rows after.
 pub(super) type FrameRows = [Range<usize>; 3];
 
 impl FrameOptions {
@@ -79,6 +84,7 @@ impl FrameOptions {
         units: WindowFrameUnits::Range,
         bounds: [BoundKind::UnboundedPreceding, BoundKind::CurrentRow],
         exclusion: Exclusion::NoOthers,
+        may_move_back: false,
     };
 
     /// Parses the keywords of the units, the start, the end and the exclusion.
@@ -86,12 +92,14 @@ impl FrameOptions {
         fn find_value<T: Copy>(table: &[(&str, T)], keywords: &str) -> Option<T> {
             table.iter().find(|(other, _)| *other == keywords).map(|(_, value)| *value)
         }
+        let may_move_back = units == UNORDERED_RANGE;
+        let units = if may_move_back { "RANGE" } else { units };
         let parse_keywords = || {
             let bounds =
                 [find_value(&BOUND_KINDS[..4], start)?, find_value(&BOUND_KINDS[1..], end)?];
             let (units, exclusion) =
                 (find_value(&UNITS, units)?, find_value(&EXCLUSIONS, exclusion)?);
-            (bounds[0] <= bounds[1]).then_some(Self { units, bounds, exclusion })
+            (bounds[0] <= bounds[1]).then_some(Self { units, bounds, exclusion, may_move_back })
         };
         parse_keywords().ok_or_else(|| {
             let message = format!("a frame cannot start at {start} and end at {end}");
@@ -105,7 +113,9 @@ impl FrameOptions {
             table.iter().find(|(_, other)| *other == value).map_or("", |(keywords, _)| keywords)
         }
         let [start, end] = self.bounds.map(|kind| find_keywords(&BOUND_KINDS, kind));
-        [find_keywords(&UNITS, self.units), start, end, find_keywords(&EXCLUSIONS, self.exclusion)]
+        let units =
+            if self.may_move_back { UNORDERED_RANGE } else { find_keywords(&UNITS, self.units) };
+        [units, start, end, find_keywords(&EXCLUSIONS, self.exclusion)]
     }
 
     /// Returns whether this is a `RANGE` frame with an offset.
@@ -194,6 +204,9 @@ impl Partition<'_> {
             if is_end { compare(index, row).is_le() } else { compare(index, row).is_lt() }
         };
         let limits = (0..row_count).map(|row| {
+            while self.options.may_move_back && limit > 0 && !is_before(limit - 1, row) {
+                limit -= 1;
+            }
             while limit < row_count && is_before(limit, row) {
                 limit += 1;
             }

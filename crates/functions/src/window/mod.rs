@@ -237,11 +237,15 @@ fn aggregate_frames(
     for (row, is_selected) in condition.iter().enumerate() {
         indices.push(indices[row] + usize::from(is_selected == Some(true)));
     }
-    let mut queues = [(); 3]
-        .map(|()| (MovingFrame::from_arguments(function, exprs, &arguments, return_type), 0..0));
+    let create_queue =
+        || (MovingFrame::from_arguments(function, exprs, &arguments, return_type), 0..0);
+    let mut queues = [(); 3].map(|()| create_queue());
     let results = frames.map(|frame| {
         for ((queue, held_rows), rows) in queues.iter_mut().zip(frame) {
             let rows = indices[rows.start]..indices[rows.end];
+            if rows.start < held_rows.start || rows.end < held_rows.end {
+                (*queue, *held_rows) = create_queue();
+            }
             queue.remove_rows(rows.start.min(held_rows.end).saturating_sub(held_rows.start))?;
             let new_rows = held_rows.end.max(rows.start)..rows.end;
             if !new_rows.is_empty() {

@@ -10,7 +10,7 @@ use bytes::{BufMut, BytesMut};
 use itertools::Itertools;
 use pgwire::api::Type;
 use shoal_core::Result;
-use shoal_sql::{TimeZone, TrinoType, convert_error};
+use shoal_sql::{TRINO_TYPE_KEY, TimeZone, TrinoType, convert_error};
 
 use super::datetime::{MICROS_PER_DAY, write_padded_timestamp};
 use super::nested::{create_object_writer, get_range};
@@ -29,7 +29,13 @@ const LEGACY_PRECISION: u8 = 3;
 
 /// Returns the type under which a client receives the values of `field`.
 pub(crate) fn get_client_type(field: &Field, has_parametric_datetime: bool) -> TrinoType {
-    let column_type = TrinoType::from_field(field);
+    let column_type = match field.data_type() {
+        // No type of Trino holds both the months and the days of PostgreSQL's interval.
+        DataType::Interval(_) if !field.metadata().contains_key(TRINO_TYPE_KEY) => {
+            TrinoType::VARCHAR
+        }
+        _ => TrinoType::from_field(field),
+    };
     if has_parametric_datetime { column_type } else { apply_legacy_precision(column_type) }
 }
 
@@ -63,7 +69,11 @@ pub(super) fn create_writer(value_type: &TrinoType, array: &ArrayRef) -> Result<
         (Boolean, _) => create_json_writer(Type::BOOL),
         (TinyInt | SmallInt | Integer | BigInt, _) => create_json_writer(Type::INT8),
         (Real, _) => create_json_writer(Type::FLOAT4).map(keep_fraction),
+        (Double, DataType::Decimal256(..)) => {
+            create_json_writer(Type::NUMERIC).map(remove_number_quotes).map(keep_fraction)
+        }
         (Double, _) => create_json_writer(Type::FLOAT8).map(keep_fraction),
+        (Varchar(_), DataType::Interval(_)) => create_json_writer(Type::INTERVAL),
         (Varchar(_), _) => create_json_writer(Type::TEXT),
         (&Decimal(_, scale), &DataType::Decimal128(_, stored)) if stored == scale as i8 => {
             create_json_writer(Type::NUMERIC)
@@ -85,6 +95,18 @@ pub(super) fn create_writer(value_type: &TrinoType, array: &ArrayRef) -> Result<
             }
         },
     }
+}
+
+/// Makes a JSON number of a string of digits. `"NaN"` and the infinities stay strings.
+fn remove_number_quotes(writer: ValueWriter) -> ValueWriter {
+    Box::new(move |row, output| {
+        let start = output.len();
+        writer(row, output);
+        if let [b'"', .., b'0'..=b'9', b'"'] = output[start..] {
+            output.copy_within(start + 1.., start);
+            output.truncate(output.len() - 2);
+        }
+    })
 }
 
 /// Appends `.0` to a whole float, which a client would otherwise parse as an integer.

@@ -132,8 +132,10 @@ impl Binder<'_> {
         }
         // The operands of an aggregate are not compared with the grouping keys.
         let keeps_spellings = mem::take(&mut self.get_scope_mut().keeps_spellings);
+        let is_in_aggregate = mem::replace(&mut self.get_scope_mut().is_in_aggregate, true);
         let result = bind(self);
-        self.get_scope_mut().keeps_spellings = keeps_spellings;
+        let scope = self.get_scope_mut();
+        (scope.keeps_spellings, scope.is_in_aggregate) = (keeps_spellings, is_in_aggregate);
         result
     }
 

@@ -14,6 +14,7 @@ use super::scope::FromItem;
 use super::views::origins::check_column_set;
 use super::{Binder, OutputColumn, create_invalid_error};
 
+use crate::dialects::Dialect;
 use crate::optimize::plans::create_join;
 use crate::parse::split_using_list;
 use crate::types::{Bound, create_unsupported_error};
@@ -36,10 +37,13 @@ impl Binder<'_> {
 
         let (conditions, merged_items) = match constraint {
             JoinConstraint::On(condition) => {
+                if join_type == JoinType::Inner {
+                    self.record_filter_conjuncts(condition);
+                }
                 (vec![self.bind_join_condition(condition, &mut items)?], Vec::new())
             }
             JoinConstraint::None => Default::default(),
-            _ => self.merge_columns(constraint, join_type, items.split_at(left_count))?,
+            _ => self.merge_columns(constraint, join_type, items.split_at_mut(left_count))?,
         };
         let plan = match &join.join_operator {
             JoinOperator::AsOf { match_condition, .. } => {
@@ -105,11 +109,12 @@ impl Binder<'_> {
         &mut self,
         constraint: &JoinConstraint,
         join_type: JoinType,
-        (left, right): (&[FromItem], &[FromItem]),
+        (left_items, right_items): (&mut [FromItem], &mut [FromItem]),
     ) -> Result<(Vec<Expr>, Vec<FromItem>)> {
-        let qualifiers = left.iter().chain(right).flat_map(|it| it.qualifiers.clone()).collect();
-        let [mut left, mut right] =
-            [left, right].map(|items| list_visible_columns(items).cloned().collect_vec());
+        let items = left_items.iter().chain(&*right_items);
+        let qualifiers = items.flat_map(|it| it.qualifiers.clone()).collect();
+        let [mut left, mut right] = [&*left_items, right_items]
+            .map(|items| list_visible_columns(items).cloned().collect_vec());
         let (names, alias) = match constraint {
             JoinConstraint::Using(list) => split_using_list(list),
             _ => {
@@ -120,6 +125,7 @@ impl Binder<'_> {
                 (left.iter().map(|it| it.name.clone()).filter(is_common).collect(), None)
             }
         };
+        let is_trino = self.typer.dialect == Dialect::Trino;
         let (mut conditions, mut columns) = (Vec::new(), Vec::new());
         for name in &names {
             let left = self.take_join_column(&mut left, name, "left")?;
@@ -128,9 +134,13 @@ impl Binder<'_> {
                 self.typer.compare_in_dialect(left.value.clone(), Operator::Eq, right.clone());
             conditions.push(condition?.expr);
             columns.push(OutputColumn {
+                name: if is_trino { name.clone() } else { left.name },
                 value: self.merge_values(left.value, right, join_type)?,
                 ..left
             });
+        }
+        for item in left_items.iter_mut().chain(right_items).filter(|_| is_trino) {
+            item.merged_names.extend_from_slice(&names);
         }
         let alias_item = alias.map(|name| FromItem {
             name: Some(name),

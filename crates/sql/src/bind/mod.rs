@@ -51,11 +51,11 @@ pub(crate) use self::scope::OutputColumn;
 use self::scope::{Clause, Scope};
 use self::spark::PendingOperands;
 use self::trino::Environment;
-use crate::Query;
 use crate::dialects::Dialect;
 use crate::optimize::project_volatile_calls;
 use crate::tables::TableSources;
 use crate::types::{Bound, Typer};
+use crate::{Query, WriteAction};
 
 /// Binds one statement.
 pub(crate) struct Binder<'a> {
@@ -111,7 +111,15 @@ impl<'a> Binder<'a> {
             Some((write, targets)) => {
                 self.bind_insertion(tree, targets.fields(), !write.columns.is_empty())?
             }
-            None => self.bind_result(tree, write.is_some())?,
+            None => {
+                let mut result = self.bind_result(tree, write.is_some())?;
+                if self.typer.dialect == Dialect::Trino
+                    && write.is_some_and(|it| matches!(it.action, WriteAction::CreateTable { .. }))
+                {
+                    result.columns.iter_mut().for_each(|it| it.name = it.name.to_lowercase());
+                }
+                result
+            }
         };
         let plan = self.typer.use_fixed_columns(plan)?;
         Ok(BoundQuery { plan: project_volatile_calls(plan, "volatile")?, columns })

@@ -159,6 +159,12 @@ impl Binder<'_> {
     /// `targets` are the columns that the list is written to, if any.
     fn bind_values(&mut self, values: &ast::Values, targets: &[FieldRef]) -> Result<BoundQuery> {
         let rows: Vec<Vec<Bound>> = self.run_in_scope(Clause::Constant, |binder| {
+            if binder.typer.dialect == Dialect::Trino {
+                let rows = values.rows.iter();
+                return rows
+                    .map(|it| binder.bind_trino_values_row(&it.content, targets.len() == 1))
+                    .collect();
+            }
             let mut bind_cell = |(index, expr)| match targets.get::<usize>(index) {
                 Some(target) => binder.bind_written_expr(expr, target),
                 None => binder.bind_expr(expr),

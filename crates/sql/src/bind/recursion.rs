@@ -19,6 +19,7 @@ use super::query::Consumer;
 use super::set_operations::check_column_counts;
 use super::views::origins::check_column_pairs;
 use super::{Binder, BoundQuery, create_invalid_error};
+use crate::dialects::Dialect;
 use crate::optimize::plans::{any_operator, rename_columns as project_as};
 use crate::types::keys::get_equality_key;
 use crate::types::{Bound, FIELD_ID_KEY, Kind, NUMERIC, SqlType, create_unsupported_error};
@@ -65,7 +66,7 @@ impl Binder<'_> {
         let mut first = self.bind_body(first, Consumer::Query)?;
         rename_columns(&mut first.columns, alias)?;
         let values = first.list_values().into_iter().map(|value| {
-            let sql_type = choose_column_type(&value.sql_type);
+            let sql_type = choose_column_type(&value.sql_type, self.typer.dialect);
             let value = self.convert_recursive_column(value, &sql_type, is_distinct)?;
             if is_distinct && sql_type.kind != Kind::Numeric && get_equality_key(&value)?.is_some()
             {
@@ -92,8 +93,21 @@ impl Binder<'_> {
         check_recursive_term(&second.plan, &scan)?;
         let exprs = first.columns.iter().zip(second.list_values()).map(|(column, value)| {
             let (expected, actual) = (&column.value.sql_type, &value.sql_type);
-            let common = self.typer.find_column_type(&[&column.value, &value], "UNION")?.kind;
-            if common != expected.kind && !(common.is_numeric() && expected.kind.is_numeric()) {
+            let common = self.typer.find_column_type(&[&column.value, &value], "UNION")?;
+            let fits = match self.typer.dialect {
+                Dialect::Trino if common.kind != Kind::Integer => {
+                    common.get_trino_type() == expected.get_trino_type()
+                }
+                _ => {
+                    common.kind == expected.kind
+                        || common.kind.is_numeric() && expected.kind.is_numeric()
+                }
+            };
+            if !fits {
+                let [expected, actual] = [expected, actual].map(|it| match self.typer.dialect {
+                    Dialect::Trino => it.get_trino_type().to_string(),
+                    _ => it.to_string(),
+                });
                 let message = format!(
                     "column {:?} of a recursive query has type {expected} in the first operand but \
                      {actual} in the second: cast the first",
@@ -132,8 +146,11 @@ impl Binder<'_> {
     }
 }
 
-fn choose_column_type(first: &SqlType) -> SqlType {
+fn choose_column_type(first: &SqlType, dialect: Dialect) -> SqlType {
     match first.kind {
+        Kind::Decimal | Kind::Numeric | Kind::Text if dialect == Dialect::Trino => {
+            SqlType::from_trino_type(first.get_trino_type())
+        }
         Kind::Decimal | Kind::Numeric => SqlType::new(NUMERIC),
         Kind::Text => SqlType::TEXT,
         _ => SqlType { data_type: remove_field_ids(&first.data_type), ..first.clone() },

@@ -202,7 +202,13 @@ impl Binder<'_> {
         let read = |column: OutputColumn| {
             Ok(OutputColumn { value: self.read_from_level(level, column.value)?, ..column })
         };
-        item.columns.iter().cloned().map(read).collect()
+        let is_merged = |it: &OutputColumn| {
+            item.merged_names.iter().any(|name| self.is_same_name(name, &it.name))
+        };
+        if !item.columns.is_empty() && item.columns.iter().all(is_merged) {
+            return Err(create_invalid_error(format!("{name}.* has only columns of USING")));
+        }
+        item.columns.iter().filter(|it| !is_merged(it)).cloned().map(read).collect()
     }
 
     pub(crate) fn expand_qualified_wildcard(

@@ -59,6 +59,8 @@ pub(super) struct FromItem {
     pub(super) qualifiers: Vec<TableReference>,
     /// Whether an outer join can replace its row with NULL.
     pub(super) is_padded: bool,
+    /// The columns that `USING` has merged, which Trino omits from `<name>.*`.
+    pub(super) merged_names: Vec<String>,
 }
 
 /// The clause that is being bound, which decides the calls that are allowed.
@@ -122,6 +124,10 @@ pub(super) struct Scope {
     pub(super) set_returning_calls: Vec<PendingCall>,
     /// See [`Binder::attach_spelling`].
     pub(super) keeps_spellings: bool,
+    /// Whether the operands of an aggregate of this scope are being bound.
+    pub(super) is_in_aggregate: bool,
+    /// The addresses of the nodes that [`Binder::record_filter_conjuncts`] has found.
+    pub(super) filter_conjuncts: Vec<usize>,
     /// In a policy, whether the select item that is being bound mentions exactly one column.
     pub(super) item_has_one_name: bool,
 }
@@ -141,6 +147,8 @@ impl Scope {
             windows: Vec::new(),
             set_returning_calls: Vec::new(),
             keeps_spellings: false,
+            is_in_aggregate: false,
+            filter_conjuncts: Vec::new(),
             item_has_one_name: false,
         }
     }

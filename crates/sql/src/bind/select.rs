@@ -16,12 +16,14 @@ use super::ordering::{Ordering, SortedQuery};
 use super::query::Consumer;
 use super::resolution::list_visible_columns;
 use super::scope::Clause;
+use super::trino::expand_unnested_row;
 use super::views::origins::check_column_set;
 use super::{Binder, OutputColumn, create_invalid_error};
 use crate::dialects::Dialect;
 use crate::optimize::plans::add_filter;
 use crate::parse::{get_expanded_row, get_item_name};
 use crate::types::create_unsupported_error;
+use crate::types::trino::TrinoType;
 
 /// The clauses after `WHERE`. Their expressions read the `FROM` items and the scope's pending calls.
 struct BoundClauses {
@@ -109,6 +111,10 @@ impl Binder<'_> {
     /// Returns the columns of `(<row>).*`.
     fn list_row_columns(&mut self, row: &ast::Expr) -> Result<Vec<OutputColumn>> {
         let row = self.bind_expr(row)?;
+        if self.typer.dialect == Dialect::Trino && matches!(row.get_trino_type(), TrinoType::Row(_))
+        {
+            return Ok(expand_unnested_row(OutputColumn::new("", row)));
+        }
         OutputColumn::expand_row(&row).ok_or_else(|| {
             create_invalid_error(format!("type {} has no fields to expand", row.sql_type))
         })
@@ -120,6 +126,7 @@ impl Binder<'_> {
         clause: Clause,
     ) -> Result<Option<Expr>> {
         self.enter_clause(clause);
+        condition.into_iter().for_each(|it| self.record_filter_conjuncts(it));
         condition.map(|it| self.bind_condition(it, clause.get_name())).transpose()
     }
 

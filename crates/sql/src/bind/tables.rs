@@ -1,16 +1,20 @@
 //! The `FROM` items that have a name: `WITH` queries, tables and views.
 
+use arrow::datatypes::{DataType, Field};
 use datafusion::common::{Result, ScalarValue, TableReference};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::TableAlias;
+use itertools::Itertools;
 use shoal_core::{ErrorKind, TableVersion};
 use shoal_functions::error::wrap_error;
+use shoal_functions::trino::types::{TYPE_KEY, TrinoType};
 
 use super::from::{BoundRelation, rename_columns};
 use super::{Binder, BoundQuery, OutputColumn};
+use crate::dialects::Dialect;
 use crate::parse::fold_identifier;
-use crate::parse::{TableMention, VersionClause};
+use crate::parse::{SAVED_RESULT_NAMESPACE, TableMention, VersionClause};
 use crate::types::{Bound, Kind, SqlType, create_timestamptz_type, raise_deferred_errors};
 
 impl Binder<'_> {
@@ -33,6 +37,9 @@ impl Binder<'_> {
         if let Some(mapping) = self.sources.mappings.get(&mention.reference) {
             self.restore_original_columns(item, mapping)?;
         }
+        if self.typer.dialect == Dialect::Trino && self.has_folded_names(mention) {
+            item.columns.iter_mut().for_each(|it| it.name = it.name.to_lowercase());
+        }
         if let Some(alias) = alias {
             item.row.take_if(|_| !alias.columns.is_empty());
             rename_columns(&mut item.columns, alias)?;
@@ -40,6 +47,12 @@ impl Binder<'_> {
             item.namespace = self.sources.namespaces.get(&mention.reference).cloned();
         }
         Ok(relation)
+    }
+
+    /// Trino's tables have columns in lower case. A view or a query's result keeps their spelling.
+    fn has_folded_names(&self, mention: &TableMention) -> bool {
+        !self.sources.views.contains_key(&mention.reference)
+            && mention.namespace.as_deref() != Some(SAVED_RESULT_NAMESPACE)
     }
 
     pub(super) fn bind_catalog_relation(
@@ -70,7 +83,25 @@ impl Binder<'_> {
             let value = Bound { expr: Expr::from(column), sql_type: SqlType::from_field(field) };
             OutputColumn::new(field.name(), value)
         });
-        Ok(BoundQuery { columns: columns.collect(), plan: plan.build()? })
+        let query = BoundQuery { columns: columns.collect(), plan: plan.build()? };
+        if self.typer.dialect != Dialect::Trino {
+            return Ok(query);
+        }
+        let schema = table.schema();
+        let values = query.list_values().into_iter().zip(schema.fields());
+        let values = values.map(|(value, field)| self.convert_stored_interval(value, field));
+        self.project_query(query, values.try_collect()?)
+    }
+
+    /// No type of Trino holds both the months and the days of PostgreSQL's interval, so that is text.
+    fn convert_stored_interval(&self, value: Bound, field: &Field) -> Result<Bound> {
+        match field.data_type() {
+            DataType::Interval(_) if field.metadata().contains_key(TYPE_KEY) => {
+                Ok(value.with_trino_type(TrinoType::from_field(field)))
+            }
+            DataType::Interval(_) => self.typer.bind_cast(value, &SqlType::TEXT),
+            _ => Ok(value),
+        }
     }
 
     /// Evaluates a time travel clause. While a query is only described, a version that depends on a

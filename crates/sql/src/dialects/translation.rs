@@ -74,11 +74,17 @@ impl VisitorMut for Translator {
             spark::translate_grouping(select);
         } else {
             select.projection.iter_mut().for_each(name_select_item);
+            select.from.iter_mut().for_each(keep_using_case);
         }
         ControlFlow::Continue(())
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        if let (Trino, TableFactor::NestedJoin { table_with_joins, .. }) =
+            (self.dialect, &mut *factor)
+        {
+            keep_using_case(table_with_joins);
+        }
         if let (
             Trino,
             TableFactor::Table { alias: Some(alias), .. }
@@ -135,6 +141,23 @@ impl VisitorMut for Translator {
 /// Trino's result has the spelling that the query gives a column.
 fn keep_column_case(alias: &mut ast::TableAlias) {
     alias.columns.iter_mut().for_each(|column| column.name.quote_style = Some(KEPT_CASE));
+}
+
+/// A merged column has the spelling of `USING`.
+fn keep_using_case(table: &mut ast::TableWithJoins) {
+    use ast::JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
+    for join in &mut table.joins {
+        if let Join(it) | Inner(it) | Left(it) | LeftOuter(it) | Right(it) | RightOuter(it)
+        | FullOuter(it) = &mut join.join_operator
+            && let ast::JoinConstraint::Using(names) = it
+        {
+            for name in names {
+                if let [ast::ObjectNamePart::Identifier(name)] = &mut name.0[..] {
+                    name.quote_style = Some(KEPT_CASE);
+                }
+            }
+        }
+    }
 }
 
 /// Gives `item` an alias in its original case, if it has a name in Trino.

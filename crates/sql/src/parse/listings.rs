@@ -64,9 +64,9 @@ fn translate_listing(
     use Keyword::{
         CATALOGS, COLUMNS, CREATE, DESC, DESCRIBE, FROM, IN, SCHEMAS, SHOW, TABLE, TABLES, VIEW,
     };
-    let column_type = match is_trino {
-        true => "pg_trino_type(attrelid, attnum)",
-        false => "format_type(atttypid, atttypmod)",
+    let (column_name, column_type) = match is_trino {
+        true => ("lower(attname)", "pg_trino_type(attrelid, attnum)"),
+        false => ("attname", "format_type(atttypid, atttypmod)"),
     };
     Ok(Some(if parser.parse_keywords(&[SHOW, CATALOGS]) {
         let filter = parse_pattern(parser, "name")?;
@@ -102,9 +102,9 @@ fn translate_listing(
         || parser.parse_keywords(&[SHOW, COLUMNS, IN])
         || parser.parse_one_of_keywords(&[DESCRIBE, DESC]).is_some()
     {
-        let (table, filter) = (parse_name(parser, 3)?, parse_pattern(parser, "attname")?);
+        let (table, filter) = (parse_name(parser, 3)?, parse_pattern(parser, column_name)?);
         format!(
-            r#"SELECT attname AS "Column", {column_type} AS "Type", '' AS "Extra",
+            r#"SELECT {column_name} AS "Column", {column_type} AS "Type", '' AS "Extra",
                 coalesce(col_description(attrelid, attnum), '') AS "Comment"
             FROM pg_attribute WHERE attrelid = {table}::regclass AND {filter} ORDER BY attnum"#
         )
@@ -112,7 +112,7 @@ fn translate_listing(
         let table = parse_name(parser, 3)?;
         format!(
             r#"SELECT 'CREATE TABLE ' || {table} || ' (' || string_agg(
-                    E'\n   ' || quote_ident(attname) || ' ' || {column_type}
+                    E'\n   ' || quote_ident({column_name}) || ' ' || {column_type}
                         || CASE WHEN attnotnull THEN ' NOT NULL' ELSE '' END,
                     ',' ORDER BY attnum) || E'\n)' AS "Create Table"
             FROM pg_attribute WHERE attrelid = {table}::regclass"#

@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use super::tokens::get_keyword;
 
 /// The parser takes the start of `IN ((SELECT …), …)` for the subquery of `IN`. So a list that starts
-/// with a subquery gets `coalesce(…)` around it.
+/// with a subquery gets `coalesce(…, NULL)` around it.
 pub(super) fn wrap_listed_subqueries(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     use Keyword::{EXCEPT, FETCH, IN, INTERSECT, LIMIT, OFFSET, ORDER, SELECT, UNION, WITH};
     let mut insertions = HashMap::new();
@@ -34,7 +34,10 @@ pub(super) fn wrap_listed_subqueries(tokens: Vec<TokenWithSpan>) -> Vec<TokenWit
             )
         {
             insertions.insert(start, vec![Token::make_word("coalesce", None), Token::LParen]);
-            insertions.insert(start + length, vec![Token::RParen]);
+            insertions.insert(
+                start + length + 1,
+                vec![Token::Comma, Token::make_keyword("NULL"), Token::RParen],
+            );
         }
     }
     let tokens = tokens.into_iter().enumerate().flat_map(|(index, current)| {

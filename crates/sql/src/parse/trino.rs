@@ -35,6 +35,9 @@ const LITERAL_TYPES: [&str; 17] = [
     "varchar",
 ];
 
+/// These are names in Trino, and operators or calls in PostgreSQL.
+const UNRESERVED_WORDS: [&str; 4] = ["isnull", "notnull", "session_user", "user"];
+
 const JSON_FUNCTIONS: [&str; 3] = ["json_exists", "json_query", "json_value"];
 
 /// Numbers the parameters of one statement, and respells what the parser lacks.
@@ -54,8 +57,7 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
                         .map(locate),
                 );
             }
-            // Trino does not reserve these, which would be calls.
-            Token::Word(word) if matches!(word.keyword, Keyword::SESSION_USER | Keyword::USER) => {
+            token @ Token::Word(word) if UNRESERVED_WORDS.iter().any(|it| is_word(token, it)) => {
                 rewritten.push(locate(Token::make_word(&word.value, Some('"'))));
             }
             Token::Word(word) if word.quote_style == Some('`') => {
@@ -70,7 +72,7 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
 
 /// Puts each row of `VALUES 1, ROW(2)` in plain parentheses.
 fn wrap_values(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
-    use Keyword::{EXCEPT, FETCH, INTERSECT, LIMIT, OFFSET, ORDER, ROW, UNION, VALUES, WHEN};
+    use Keyword::{EXCEPT, FETCH, INTERSECT, LIMIT, OFFSET, ORDER, UNION, VALUES, WHEN};
     let mut wrapped: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
     // The bracket depth of each open `VALUES`, and the index in `wrapped` of its current row.
     let (mut lists, mut depth) = (Vec::<(i32, usize)>::new(), 0);
@@ -82,12 +84,7 @@ fn wrap_values(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
             // The next clause of a `MERGE`.
             || keyword == WHEN && lists.last().is_some_and(|it| is_one_group(&wrapped[it.1..]));
         if let Some((_, start)) = lists.pop_if(|it| ends_row && it.0 == depth) {
-            let row = &wrapped[start..];
-            if row.first().is_some_and(|it| get_keyword(&it.token) == ROW)
-                && is_one_group(&row[1..])
-            {
-                wrapped.remove(start);
-            } else if !is_one_group(row) {
+            if !is_one_group(&wrapped[start..]) {
                 wrapped.insert(start, TokenWithSpan::new(Token::LParen, current.span));
                 wrapped.push(TokenWithSpan::new(Token::RParen, current.span));
             }

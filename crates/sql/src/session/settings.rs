@@ -82,6 +82,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
     define("shoal.catalog", "", Domain::Text),
     define("shoal.dialect", "postgresql", Domain::Choice(&["postgresql", "trino"])),
     define("shoal.fragment_cache", "on", Domain::Boolean),
+    define("shoal.locale", "en-US", Domain::Text),
     define("shoal.takeover_timeout", "1min", Domain::Timeout),
     define("shoal.workload_class", "analyst", Domain::Choice(&["dashboard", "analyst"])),
     define_reported("standard_conforming_strings", "on", Domain::Synonyms(&["on", "true"])),

@@ -304,6 +304,10 @@ impl Typer {
                 }
             }
         }
+        // A row cannot leave a sketch.
+        if call.has_moving_frame() {
+            return self.bind_count(AggregateCall { is_distinct: true, ..call });
+        }
         let key = extract_sort_key(self.resolve_unknown(call.arguments[0].clone())?)?;
         // DataFusion has no sketch of floats.
         let key = if key.get_kind() == Kind::Float { key.cast_to(&TEXT) } else { key };

@@ -39,6 +39,14 @@ pub(crate) struct Frame {
     pub(crate) offsets: [Option<Bound>; 2],
 }
 
+impl Frame {
+    /// Returns the operator that applies the offset at `index` to `key`.
+    pub(super) fn get_operator(&self, index: usize, key: &SortKey) -> Operator {
+        let is_added = (self.options.bounds[index] == BoundKind::Following) == key.is_ascending;
+        if is_added { Operator::Plus } else { Operator::Minus }
+    }
+}
+
 /// A bound `OVER` clause.
 #[derive(Clone, Debug)]
 pub(crate) struct Window {
@@ -62,7 +70,12 @@ impl Typer {
         let mut frame =
             frame.unwrap_or(Frame { options: FrameOptions::DEFAULT, offsets: [None, None] });
         let options = frame.options;
+        let trino_bounds = match &order_by[..] {
+            [key] if options.has_range_offset() => self.find_trino_range(key, &frame)?,
+            _ => None,
+        };
         let bounds = match (options.units, &mut order_by[..]) {
+            _ if let Some(bounds) = &trino_bounds => bounds.clone(),
             (WindowFrameUnits::Groups, []) => {
                 return Err(create_frame_error("GROUPS requires an ORDER BY clause"));
             }
@@ -95,9 +108,9 @@ impl Typer {
             streamed_frame: if is_whole_partition {
                 Some(WindowFrame::new(None))
             } else {
-                create_streamed_frame(&frame, is_zoned)
+                create_streamed_frame(&frame, is_zoned).filter(|_| trino_bounds.is_none())
             },
-            options,
+            options: FrameOptions { may_move_back: trino_bounds.is_some(), ..options },
             bounds,
         })
     }
@@ -185,9 +198,8 @@ impl Typer {
     /// Returns the value of `key` at the start (`index` 0) or the end (1) of a `RANGE` frame.
     fn shift_key(&self, key: &SortKey, frame: &Frame, index: usize) -> Result<Expr> {
         let Some(offset) = frame.offsets[index].clone() else { return Ok(Expr::default()) };
-        let is_added = (frame.options.bounds[index] == BoundKind::Following) == key.is_ascending;
-        let (value, operator) =
-            (key.value.clone(), if is_added { Operator::Plus } else { Operator::Minus });
+        let (value, operator) = (key.value.clone(), frame.get_operator(index, key));
+        let is_added = operator == Operator::Plus;
         match value.get_kind() {
             Kind::Decimal => Ok(binary_expr(value.expr, operator, offset.expr)),
             Kind::Float => {
@@ -283,7 +295,7 @@ impl Window {
 
 /// `is_zoned` tells whether a day of the sort key can have another length than 24 hours.
 fn create_streamed_frame(frame: &Frame, is_zoned: bool) -> Option<WindowFrame> {
-    let FrameOptions { units, bounds, exclusion } = frame.options;
+    let FrameOptions { units, bounds, exclusion, .. } = frame.options;
     let offsets = frame.offsets.each_ref().map(|offset| offset.as_ref()?.expr.as_literal());
     let max_interval_field = if is_zoned { 0 } else { MAX_STREAMED_INTERVAL_FIELD };
     let convert_offset = |index: usize| match *offsets[index]? {

@@ -10,8 +10,8 @@ use shoal_core::{Error, ErrorKind, QueryId, Result};
 use shoal_ledger::Ledger;
 use shoal_planner::{PlanRef, WriteOperator, WritePhase};
 use shoal_sql::{
-    Dialect, STAGED_TABLE, Session, TemporaryContents, TemporaryObject, TemporaryObjects,
-    TemporaryView, UPLOAD_TABLE, Write, WriteAction,
+    Dialect, STAGED_TABLE, Session, TRINO_TYPE_KEY, TemporaryContents, TemporaryObject,
+    TemporaryObjects, TemporaryView, UPLOAD_TABLE, Write, WriteAction,
 };
 
 use super::SavedRows;
@@ -50,7 +50,13 @@ pub fn define_columns(source: &Schema, write: Option<&Write>) -> Result<SchemaRe
             DataType::Null | DataType::Utf8 => DataType::Utf8View,
             other => other.clone(),
         };
+        // Only this tells Trino's two intervals from PostgreSQL's.
+        let interval_type = field.metadata().get(TRINO_TYPE_KEY);
+        let interval_type = interval_type.filter(|_| matches!(data_type, DataType::Interval(_)));
         let mut field = Field::new(&name, data_type, !required_names.contains(&name));
+        if let Some(interval_type) = interval_type {
+            field.metadata_mut().insert(TRINO_TYPE_KEY, interval_type.as_str());
+        }
         if *field.data_type() == DataType::FixedSizeBinary(16) {
             field.metadata_mut().insert("ARROW:extension:name", UUID_EXTENSION);
         }

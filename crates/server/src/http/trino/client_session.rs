@@ -10,6 +10,9 @@ use crate::ServerOptions;
 use crate::http::DATABASE;
 use crate::http::access::get_header;
 
+/// A node that has no `shoal.locale` can still serve a client with this one.
+const DEFAULT_LOCALE: &str = "en-US";
+
 /// The headers that affect a statement's meaning.
 #[derive(Serialize, Deserialize)]
 pub(super) struct ClientSession {
@@ -27,6 +30,8 @@ impl ClientSession {
         {
             properties.extend(get_header(headers, header).map(|it| (property.to_owned(), it)));
         }
+        let locale = get_header(headers, "x-trino-language").filter(|it| it != DEFAULT_LOCALE);
+        properties.extend(locale.map(|it| ("shoal.locale".to_owned(), it)));
         for entry in list_entries(headers, "x-trino-session") {
             let (name, value) = entry?;
             properties.push((name, decode_value(value)?));

@@ -207,13 +207,23 @@ impl Binder<'_> {
             Operand::Fields(fields) => fields,
             Operand::Value(value) => vec![value],
         };
-        let is_membership = op == if is_all { Operator::NotEq } else { Operator::Eq };
-        if !is_membership && values.len() > 1 {
+        if !is_membership(op, is_all) && values.len() > 1 {
             return Err(create_unsupported_error(format!(
                 "comparing a row constructor by {op} with ANY or ALL (subquery)"
             )));
         }
         let query = self.bind_compared_subquery(query, values.len())?;
+        self.compare_with_subquery(values, op, query, is_all)
+    }
+
+    /// `query` has a column for each of `values`.
+    pub(in crate::bind) fn compare_with_subquery(
+        &self,
+        values: Vec<Bound>,
+        op: Operator,
+        query: BoundQuery,
+        is_all: bool,
+    ) -> Result<Expr> {
         let pairs = values
             .into_iter()
             .zip(query.list_values())
@@ -222,7 +232,7 @@ impl Binder<'_> {
         let key = if keys.len() == 1 { keys.remove(0) } else { call_function("struct", keys)? };
         let (expr, subquery) =
             (Box::new(key.expr), self.project_query(query, columns)?.into_subquery());
-        if is_membership {
+        if is_membership(op, is_all) {
             return Ok(Expr::InSubquery(InSubquery::new(expr, subquery, is_all)));
         }
         let quantifier = if is_all { SetQuantifier::All } else { SetQuantifier::Any };
@@ -283,4 +293,9 @@ impl Binder<'_> {
         };
         Ok(self.typer.bind_match(operator, [text, pattern])?.expr)
     }
+}
+
+/// Returns whether the comparison is `IN` or `NOT IN`.
+fn is_membership(operator: Operator, is_all: bool) -> bool {
+    operator == if is_all { Operator::NotEq } else { Operator::Eq }
 }

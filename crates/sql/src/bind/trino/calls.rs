@@ -196,13 +196,7 @@ impl Binder<'_> {
             return Err(create_invalid_error(format!("function {name} takes no WITHIN GROUP")));
         }
         let kind = if syntax.over.is_some() { CallKind::Window } else { CallKind::Aggregate };
-        let environment = Environment {
-            is_in_aggregate: self.environment.is_in_aggregate || kind == CallKind::Aggregate,
-            ..self.environment.clone()
-        };
-        let mut call = self.run_in_environment(environment, |binder| {
-            binder.bind_call_arguments(kind, |it| it.bind_call_clauses(syntax))
-        })?;
+        let mut call = self.bind_call_arguments(kind, |it| it.bind_call_clauses(syntax))?;
         let arguments = mem::take(&mut call.arguments).into_iter().map(Argument::from).collect();
         if let Some(outer_call) =
             self.environment.aggregate_call.as_ref().filter(|_| self.environment.is_in_definition)

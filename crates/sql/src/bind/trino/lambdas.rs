@@ -18,6 +18,9 @@ use crate::dialects::Dialect;
 use crate::types::trino::{TrinoType, call_trino_kernel, create_operand_error};
 use crate::types::{AggregateCall, Bound, SqlType, call_kernel};
 
+/// How often the state of `reduce` may get more parts. One that holds itself would never stop.
+const MAX_STATE_NESTING_COUNT: usize = 2;
+
 /// What an expression can read besides columns.
 #[derive(Clone, Default)]
 pub(in crate::bind) struct Environment {
@@ -25,7 +28,6 @@ pub(in crate::bind) struct Environment {
     pub(super) variables: Vec<(String, Argument)>,
     /// Whether the expression is part of a function's definition.
     pub(in crate::bind) is_in_definition: bool,
-    pub(super) is_in_aggregate: bool,
     /// The call of the aggregate that the definition defines.
     pub(super) aggregate_call: Option<Arc<AggregateCall>>,
     /// The column that stands for each parameter of the bodies that are being bound.
@@ -127,7 +129,7 @@ impl Binder<'_> {
         })
     }
 
-    /// Binds `transform(array, lambda)`, `filter(array, lambda)` or `reduce(array, state, lambda)`.
+    /// Binds `transform(array, lambda)`, `reduce(array, state, lambda)`, or another such kernel.
     pub(super) fn bind_higher_order(
         &mut self,
         name: &str,
@@ -140,6 +142,7 @@ impl Binder<'_> {
             return internal_err!("{name} takes an array and a lambda");
         };
         let mut values = arguments.into_iter().map(|it| it.value).collect_vec();
+        let mut nesting_count = 0;
         let (parameters, body, result_type) = match name {
             "reduce" => loop {
                 // The type of the state grows until it holds the lambda's result.
@@ -151,6 +154,10 @@ impl Binder<'_> {
                 let common = self
                     .typer
                     .find_common_trino_type([&values[1], &body], "the state of reduce")?;
+                nesting_count += usize::from(count_parts(&common) > count_parts(&state_type));
+                if nesting_count > MAX_STATE_NESTING_COUNT {
+                    return Err(create_operand_error("the state of reduce", [&values[1], &body]));
+                }
                 values[1] = self.typer.convert_trino(values[1].clone(), &common)?;
                 match (&common, &state_type) {
                     _ if common == state_type => {
@@ -163,16 +170,32 @@ impl Binder<'_> {
                     _ => {}
                 }
             },
+            "array_sort_by" => {
+                let (parameters, body) = self.bind_lambda_body(&lambda, vec![element_type; 2])?;
+                if !(body.get_trino_type().is_integer() || body.is_unknown()) {
+                    return Err(create_operand_error("the comparator of array_sort", [&body]));
+                }
+                let body = self.typer.convert_trino(body, &TrinoType::BigInt)?;
+                (parameters, body, values[0].get_trino_type())
+            }
             _ => {
                 let (parameters, body) = self.bind_lambda_body(&lambda, vec![element_type])?;
                 let (body_type, result_type) = match body.get_trino_type() {
                     body_type if name == "transform" => {
                         (body_type.clone(), body_type.create_array_type())
                     }
+                    TrinoType::Boolean | TrinoType::Unknown if name == "any_match" => {
+                        (TrinoType::Boolean, TrinoType::Boolean)
+                    }
                     TrinoType::Boolean | TrinoType::Unknown => {
                         (TrinoType::Boolean, values[0].get_trino_type())
                     }
-                    _ => return Err(create_operand_error("the lambda of filter", [&body])),
+                    _ => {
+                        return Err(create_operand_error(
+                            &format!("the lambda of {name}"),
+                            [&body],
+                        ));
+                    }
                 };
                 (parameters, self.typer.convert_trino(body, &body_type)?, result_type)
             }
@@ -185,7 +208,7 @@ impl Binder<'_> {
             result_type,
         )?;
         match name {
-            "filter" => Ok(Bound {
+            "array_sort_by" | "filter" => Ok(Bound {
                 expr: replace_return_type(result.expr, &array_type.data_type)?,
                 sql_type: array_type,
             }),
@@ -225,6 +248,10 @@ impl Binder<'_> {
                 .cloned()
         })
     }
+}
+
+fn count_parts(value_type: &TrinoType) -> usize {
+    value_type.list_parts().into_iter().map(|it| 1 + count_parts(it)).sum()
 }
 
 /// Returns `body` as a literal, and the values that it captures. Its first columns are the `parameters`.

@@ -3,6 +3,7 @@
 mod calls;
 mod json;
 mod lambdas;
+mod subqueries;
 
 use std::slice;
 
@@ -19,6 +20,7 @@ use shoal_functions::error::wrap_error;
 pub(super) use self::lambdas::Environment;
 pub(super) use self::lambdas::close_body;
 use super::expression::functions::count_nodes;
+use super::resolution::list_visible_columns;
 use super::scope::Clause;
 use super::{Binder, OutputColumn};
 use crate::dialects::Dialect;
@@ -127,8 +129,9 @@ impl Binder<'_> {
                 self.bind_trino_operator(left, Operator::IsNotDistinctFrom, right)
             }
             Syntax::Between { expr, negated, low, high } => {
-                let [value, low, high] =
-                    [self.bind_expr(expr)?, self.bind_expr(low)?, self.bind_expr(high)?];
+                let operands = self.bind_exprs([&**expr, low, high])?;
+                let operands = self.typer.unify_floats(operands)?.into_iter().collect_array();
+                let [value, low, high] = operands.expect("each operand has one result");
                 let is_above =
                     self.typer.compare_trino_values(value.clone(), Operator::GtEq, low)?;
                 Ok(negate_if(
@@ -198,11 +201,20 @@ impl Binder<'_> {
                         .chain(trim_characters.iter().flatten()),
                 )
             }
+            Syntax::Subquery(query) => self.bind_trino_subquery(query),
+            Syntax::InSubquery { expr: value, subquery, negated } => {
+                self.bind_trino_membership(expr, value, subquery, *negated)
+            }
+            Syntax::AnyOp { left, compare_op, right, .. }
+            | Syntax::AllOp { left, compare_op, right }
+                if let Syntax::Subquery(query) = &**right =>
+            {
+                let is_all = matches!(expr, Syntax::AllOp { .. });
+                self.bind_trino_quantifier(expr, (left, compare_op, query), is_all)
+            }
             // These mean what they mean in PostgreSQL.
             Syntax::Nested(_)
-            | Syntax::Subquery(_)
             | Syntax::Exists { .. }
-            | Syntax::InSubquery { .. }
             | Syntax::IsNull(_)
             | Syntax::IsNotNull(_)
             | Syntax::IsTrue(_)
@@ -211,11 +223,6 @@ impl Binder<'_> {
             | Syntax::IsNotFalse(_)
             | Syntax::UnaryOp { op: UnaryOperator::Not, .. }
             | Syntax::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. } => {
-                self.bind_standard_expr(expr)
-            }
-            Syntax::AnyOp { right, .. } | Syntax::AllOp { right, .. }
-                if matches!(**right, Syntax::Subquery(_)) =>
-            {
                 self.bind_standard_expr(expr)
             }
             _ => Err(Dialect::Trino.wrap_refusal(format!("`{expr}`"))),
@@ -251,17 +258,15 @@ impl Binder<'_> {
         branches: &[ast::CaseWhen],
         default: Option<&Syntax>,
     ) -> Result<Bound> {
-        let subject = subject.map(|it| self.bind_expr(it)).transpose()?;
-        let mut conditions = Vec::new();
-        for branch in branches {
-            let condition = self.bind_expr(&branch.condition)?;
-            conditions.push(match &subject {
-                Some(subject) => {
-                    self.typer.compare_trino_values(subject.clone(), Operator::Eq, condition)?
-                }
-                None => self.expect_boolean(condition, "WHEN")?,
-            });
-        }
+        let operands = branches.iter().map(|it| &it.condition).chain(subject);
+        let operands = self.bind_exprs(operands)?;
+        let mut operands = self.typer.unify_floats(operands)?;
+        let subject = subject.and_then(|_| operands.pop());
+        let conditions = operands.into_iter().map(|operand| match &subject {
+            Some(it) => self.typer.compare_trino_values(it.clone(), Operator::Eq, operand),
+            None => self.expect_boolean(operand, "WHEN"),
+        });
+        let conditions = conditions.try_collect()?;
         let results = self.bind_exprs(branches.iter().map(|it| &it.result).chain(default))?;
         self.typer.bind_trino_case(conditions, results)
     }
@@ -278,18 +283,46 @@ impl Binder<'_> {
             .try_fold(value, |row, name| self.typer.bind_trino_field(row, &name.value))
     }
 
-    /// In `ORDER BY`, a select item hides an input column, except in the argument of an aggregate.
+    /// In `ORDER BY` and its subqueries, a select item hides an input column, except in the argument
+    /// of an aggregate.
     fn find_sorted_output(&self, parts: &[Ident]) -> Result<Option<Bound>> {
-        let scope = self.get_scope();
-        if scope.clause != Clause::OrderBy || self.environment.is_in_aggregate {
-            return Ok(None);
+        let is_named = |name: &str| self.is_same_name(name, &parts[0].value);
+        for (level, scope) in self.scopes.iter().enumerate().rev() {
+            if scope.clause == Clause::OrderBy
+                && !scope.is_in_aggregate
+                && let Some(index) = self.find_output_index(&scope.outputs, &parts[0].value)?
+                && let output = &scope.outputs[index].value
+                && (parts.len() == 1 || matches!(output.get_trino_type(), TrinoType::Row(_)))
+            {
+                return self.read_from_level(level, output.clone()).map(Some);
+            }
+            let mut item_names = scope.items.iter().filter_map(|it| it.name.as_deref());
+            if list_visible_columns(&scope.items).any(|it| is_named(&it.name))
+                || parts.len() > 1 && item_names.any(is_named)
+            {
+                break;
+            }
         }
-        let output = self
-            .find_output_index(&scope.outputs, &parts[0].value)?
-            .map(|index| &scope.outputs[index].value);
-        Ok(output
-            .filter(|it| parts.len() == 1 || matches!(it.get_trino_type(), TrinoType::Row(_)))
-            .cloned())
+        Ok(None)
+    }
+
+    /// Binds one row of `VALUES`. A single value that is a row has the columns, unless it is written
+    /// to one column that could not hold its fields.
+    pub(super) fn bind_trino_values_row(
+        &mut self,
+        cells: &[Syntax],
+        has_one_target: bool,
+    ) -> Result<Vec<Bound>> {
+        let [cell] = cells else { return self.bind_exprs(cells) };
+        let (value, fields) = match self.bind_row_fields(cell)? {
+            Some(fields) => (self.typer.bind_trino_row(fields.clone())?, fields),
+            None => {
+                let value = self.bind_expr(cell)?;
+                let columns = expand_unnested_row(OutputColumn::new("", value.clone()));
+                (value, columns.into_iter().map(|it| it.value).collect())
+            }
+        };
+        Ok(if has_one_target && fields.len() > 1 { vec![value] } else { fields })
     }
 
     fn bind_trino_accesses(&mut self, root: &Syntax, accesses: &[AccessExpr]) -> Result<Bound> {

@@ -1,6 +1,8 @@
 //! The rules of aggregates and window functions. Each applies PostgreSQL's, and so is fused as that is.
 
+use arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
+use datafusion::logical_expr::lit;
 use itertools::Itertools;
 use shoal_functions::trino::types::MAX_DECIMAL_PRECISION;
 
@@ -9,7 +11,7 @@ use super::call_trino_kernel;
 use super::coercion::get_digits;
 use super::comparisons::refuse_nan;
 use crate::types::{
-    AggregateCall, Bound, Definition, Kind, SortKey, Typer, create_unsupported_error,
+    AggregateCall, Bound, Definition, Kind, SortKey, Typer, call_builtin, create_unsupported_error,
     list_overloads,
 };
 
@@ -51,13 +53,40 @@ impl Typer {
         refuse_nan(self.call_postgres_aggregate("max", call)?.conform_to(result_type), "max")
     }
 
+    /// Binds `corr`, `regr_slope` or `regr_intercept`, which are NULL unless they are finite.
+    pub(super) fn bind_finite_statistic(&self, call: AggregateCall) -> Result<Bound> {
+        let result = self.call_postgres_aggregate(call.name, call)?.cast_to(&DataType::Float64);
+        let is_finite = call_builtin("abs", vec![result.expr.clone()]).lt(lit(f64::INFINITY));
+        Ok(result.guard_with(is_finite))
+    }
+
+    pub(super) fn bind_trino_array_agg(&self, call: AggregateCall) -> Result<Bound> {
+        let result_type = call.arguments[0].get_trino_type().create_array_type();
+        let has_equal_values = call.is_distinct && has_varying_zones(&call);
+        let values = self.call_postgres_aggregate("array_agg", call)?;
+        match has_equal_values {
+            true => call_trino_kernel("array_distinct", [values.expr], result_type),
+            false => Ok(values),
+        }
+    }
+
+    pub(super) fn bind_trino_histogram(&self, call: AggregateCall) -> Result<Bound> {
+        if !has_varying_zones(&call) {
+            return self.call_postgres_aggregate("histogram", call);
+        }
+        let result_type = Map(call.arguments[0].get_trino_type().into(), BigInt.into());
+        let count = self.call_postgres_aggregate("count", call.clone())?.expr;
+        let values = self.bind_trino_array_agg(call)?.guard_with(count.gt(lit(0_i64)));
+        call_trino_kernel("array_histogram", [values.expr], result_type)
+    }
+
     /// With `ORDER BY`, the entries have that order.
     pub(super) fn bind_trino_map_agg(&self, mut call: AggregateCall) -> Result<Bound> {
         let result_type = Map(
             call.arguments[0].get_trino_type().into(),
             call.arguments[1].get_trino_type().into(),
         );
-        if call.order_by.is_empty() {
+        if call.order_by.is_empty() && !has_varying_zones(&call) {
             return Ok(self.call_postgres_aggregate("map_agg", call)?.conform_to(result_type));
         }
         call.arguments = vec![self.bind_trino_row(call.arguments)?];
@@ -132,4 +161,9 @@ impl Typer {
             })?
             .conform_to(result_type))
     }
+}
+
+/// Returns whether the first argument is an instant with a zone, which Trino's equality ignores.
+fn has_varying_zones(call: &AggregateCall) -> bool {
+    matches!(call.arguments[0].get_trino_type(), TimestampTz(_, None))
 }

@@ -1,5 +1,6 @@
 //! Comparisons. In Trino 434, NaN is neither equal to, less than nor greater than anything.
 
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, Operator, lit};
@@ -10,6 +11,7 @@ use shoal_functions::trino::lambdas;
 use super::TrinoType::*;
 use super::{call_trino_kernel, split_zoned};
 use crate::dialects::Dialect;
+use crate::types::keys::get_sort_key;
 use crate::types::{
     Bound, Kind, Modifier, Typer, call_builtin, create_case, is_constant, join_tests,
 };
@@ -37,6 +39,45 @@ impl Typer {
         }
         let [value, column] = self.align_pair(pair)?;
         Ok([value, refuse_nan(column, "a comparison with a subquery")?])
+    }
+
+    /// Returns the keys of a row, an array or a map and of the column in which it is looked up. If
+    /// `uses_equality`, a value that holds NULL or NaN has a key that no other has.
+    pub(crate) fn create_lookup_keys(
+        &self,
+        pair: [Bound; 2],
+        uses_equality: bool,
+    ) -> Result<[Bound; 2]> {
+        let common = self.find_common_trino_type(&pair, "IN")?;
+        let comparable = match pair.each_ref().map(Bound::list_fields) {
+            [Some(left), Some(right)] if matches!(common, Row(_)) => {
+                let fields = left.into_iter().zip(right);
+                let keys = fields.map(|it| self.unify_pair(self.align_pair([it.0.1, it.1.1])?));
+                let (left, right) = keys.map_ok(<(_, _)>::from).try_collect()?;
+                [self.bind_row(left)?, self.bind_row(right)?]
+            }
+            _ => self.align_pair(pair.clone())?,
+        };
+        let [mut key, column_key] = [get_sort_key(&comparable[0])?, get_sort_key(&comparable[1])?];
+        let [value, column] = pair;
+        if uses_equality {
+            let is_equal = self.compare_trino_values(value.clone(), Operator::Eq, value.clone())?;
+            key = create_case(is_equal, key, Some(lit(Vec::<u8>::new())));
+        }
+        Ok([(key, value), (column_key, column)].map(|(key, source)| {
+            Bound::new(key, DataType::Binary).guard_with(source.expr.is_not_null())
+        }))
+    }
+
+    /// `BETWEEN`, `IN` and `CASE` compare all their `operands` in one type, which may round some.
+    pub(crate) fn unify_floats(&self, operands: Vec<Bound>) -> Result<Vec<Bound>> {
+        let is_number = |it: &Bound| it.get_trino_type().is_number();
+        let common = self.find_common_trino_type(operands.iter().filter(|it| is_number(it)), "")?;
+        let convert = |it: Bound| match common.is_float() && is_number(&it) {
+            true => self.convert_trino(it, &common),
+            false => Ok(it),
+        };
+        operands.into_iter().map(convert).collect()
     }
 
     pub(crate) fn compare_trino_values(
@@ -81,6 +122,9 @@ impl Typer {
         mut list: Vec<Bound>,
         is_negated: bool,
     ) -> Result<Expr> {
+        list.insert(0, value);
+        list = self.unify_floats(list)?;
+        let value = list.remove(0);
         let value_type = value.get_trino_type();
         let has_floats = list.iter().chain([&value]).any(|it| it.get_kind() == Kind::Float);
         if value_type.is_nested() || has_floats && !list.iter().all(|it| self.is_number(it)) {
@@ -149,10 +193,12 @@ impl Typer {
                     .get_zoned_type(&operand.get_trino_type())
                     .unwrap_or(TimestampTz(*precision, None));
                 let (instant, _) = split_zoned(self.convert_trino(operand, &zoned_type)?);
-                if is_date_with_constants {
-                    self.convert_to_local(self.set_zone(instant, lit(self.get_trino_zone()))?)
-                } else {
-                    Ok(instant)
+                match self.get_trino_zone() {
+                    _ if !is_date_with_constants => Ok(instant),
+                    zone if zone == "UTC" => self.convert_to_local(instant),
+                    zone => {
+                        call_trino_kernel("to_date_bound", [instant.expr, lit(zone)], Timestamp(6))
+                    }
                 }
             }
             _ if common.is_float() || common.is_nested() => self.convert_trino(operand, &common),

@@ -49,8 +49,19 @@ impl Typer {
 
     /// Binds `type_name 'text'`.
     pub(crate) fn bind_typed_literal(&self, type_name: &str, text: &str) -> Result<Bound> {
+        let create_error = || {
+            wrap_error(
+                ErrorKind::InvalidText,
+                format!("'{text}' is not a valid literal of type {type_name}"),
+            )
+        };
         let literal_type = match TrinoType::parse(type_name)? {
             Json => return call_trino_kernel("json_parse", [create_varchar(text).expr], Json),
+            Decimal(..) if text.contains('_') => {
+                return self.bind_typed_literal(type_name, &text.replace('_', ""));
+            }
+            // A cast accepts an exponent, and would round to the digits before it.
+            Decimal(..) if text.contains(['e', 'E']) => return Err(create_error()),
             Decimal(..) => {
                 let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
                 let precision = whole.trim_start_matches(['+', '-', '0']).len() + fraction.len();
@@ -68,10 +79,7 @@ impl Typer {
         let value = self.bind_trino_cast(create_varchar(text), literal_type, false)?;
         match self.evaluate_constant(&value.expr)? {
             Some(constant) => Ok(value.map_expr(|_| datafusion::logical_expr::lit(constant))),
-            None => Err(wrap_error(
-                ErrorKind::InvalidText,
-                format!("'{text}' is not a valid literal of type {type_name}"),
-            )),
+            None => Err(create_error()),
         }
     }
 

@@ -9,6 +9,7 @@ mod casts;
 mod coercion;
 mod comparisons;
 mod datetime;
+mod frames;
 mod function_table;
 mod literals;
 mod operators;

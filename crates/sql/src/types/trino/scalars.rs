@@ -157,7 +157,12 @@ impl Typer {
         }
     }
 
-    pub(super) fn bind_trino_format(&self, name: &str, arguments: Vec<Bound>) -> Result<Bound> {
+    pub(super) fn get_locale(&self) -> Bound {
+        create_varchar(self.session.get_value("shoal.locale"))
+    }
+
+    pub(super) fn bind_trino_format(&self, name: &str, mut arguments: Vec<Bound>) -> Result<Bound> {
+        arguments.insert(0, self.get_locale());
         let convert = |value: Bound| match value.get_trino_type() {
             Real => self.bind_trino_row(vec![create_varchar("real"), value]),
             Date => self.bind_trino_row(vec![
@@ -223,7 +228,13 @@ impl Typer {
         };
         call_trino_kernel(
             name,
-            [pattern.expr, text.expr, lit(self.get_trino_zone()), lit(first_year)],
+            [
+                pattern.expr,
+                self.get_locale().expr,
+                text.expr,
+                lit(self.get_trino_zone()),
+                lit(first_year),
+            ],
             result_type,
         )
     }

@@ -1,0 +1,138 @@
+"""The rules of Trino's dialect that depend on a header, a write or another protocol.
+
+The expected values are those of Trino 434. `tests/trino/rules.sql` has the plain queries.
+"""
+
+from collections.abc import Iterator
+
+import psycopg
+import pytest
+import requests
+
+from shoal_check.cluster import Cluster, run_cluster
+from shoal_trino.answers import Answer, Case, fetch_answer
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    warehouse_url = tmp_path_factory.mktemp("lake").as_uri()
+    with run_cluster(warehouse_url, node_count=1, node_arguments=["--allow-writes"]) as cluster:
+        run_statement(cluster, "CREATE SCHEMA freight")
+        yield cluster
+
+
+def run_statement(cluster: Cluster, sql: str) -> Answer:
+    answer = fetch_answer(cluster.get_http_url(), Case(sql))
+    assert answer.error is None
+    return answer
+
+
+def fetch_in_locale(cluster: Cluster, locale: str, sql: str) -> list | str:
+    """Return the only row, or the message of the error."""
+    headers = {"X-Trino-User": "analyst", "X-Trino-Language": locale}
+    url, rows = f"{cluster.get_http_url()}/v1/statement", []
+    page = requests.post(url, sql.encode(), headers=headers, timeout=30).json()
+    while "nextUri" in page:
+        page = requests.get(page["nextUri"], timeout=30).json()
+        rows += page.get("data", [])
+    return page["error"]["message"] if "error" in page else rows[0]
+
+
+@pytest.mark.parametrize(
+    ("locale", "expected"),
+    [
+        ("en-US", ["1,234.50 MAI", "September Sunday", "Sep AM"]),
+        ("de-DE", ["1.234,50 MAI", "September Sonntag", "Sept. AM"]),
+        ("en-GB", ["1,234.50 MAI", "September Sunday", "Sept am"]),
+        ("fr-FR", ["1\u202f234,50 MAI", "septembre dimanche", "sept. AM"]),
+        ("tr-TR", ["1.234,50 MAİ", "Eylül Pazar", "Eyl ÖÖ"]),
+    ],
+)
+def test_formats_follow_the_locale(cluster, locale, expected):
+    sql = """SELECT format('%,.2f %S', 1234.5, 'mai'), date_format(t, '%M %W'),
+        format_datetime(t, 'MMM a') FROM (VALUES DATE '2026-09-06') v (t)"""
+    assert fetch_in_locale(cluster, locale, sql) == expected
+
+
+def test_parsing_follows_the_locale(cluster):
+    sql = """SELECT try(date(date_parse('1 MÄRZ 2026', '%e %M %Y'))),
+        try(date(parse_datetime('1 March 2026', 'd MMM yyyy')))"""
+    assert fetch_in_locale(cluster, "de-DE", sql) == ["2026-03-01", None]
+
+
+def test_unknown_locale_is_refused_only_where_it_matters(cluster):
+    sql = "SELECT date_format(DATE '2026-03-01', '%Y-%m'), format('%s', 1.5)"
+    assert fetch_in_locale(cluster, "ar-EG", sql) == ["2026-03", "1.5"]
+    for call in ("format('%d', 1)", "date_parse('May', '%M')", "date_format(now(), '%W')"):
+        assert 'locale "ar-EG"' in fetch_in_locale(cluster, "ar-EG", f"SELECT try({call})")
+
+
+@pytest.mark.parametrize(
+    ("call", "cause"),
+    [
+        ("regexp_like('aa', 'a++')", "possessive"),
+        ("regexp_like('aa', 'a{2}+')", "possessive"),
+        ("regexp_like('a' || chr(10), 'a$')", "newline"),
+        (r"regexp_like('ó', '\xC3\xB3')", "byte"),
+        (r"regexp_like('ó', '[é\x80-\xFF]')", "byte"),
+        ("format_datetime(now(), lpad('', 70000, 'y'))", "letters"),
+    ],
+)
+def test_try_does_not_hide_a_refusal(cluster, call, cause):
+    assert cause in fetch_answer(cluster.get_http_url(), Case(f"SELECT try({call})")).error
+
+
+def test_columns_of_a_table_are_in_lower_case(cluster):
+    with psycopg.connect(cluster.get_dsn(), autocommit=True) as connection:
+        connection.execute('CREATE TABLE freight.bookings AS SELECT 7 AS "BookingId"')
+        assert run_statement(cluster, "SELECT * FROM bookings").columns[0][0] == "bookingid"
+        assert run_statement(cluster, "DESCRIBE bookings").rows[0][0] == "bookingid"
+        sql = "SELECT column_name FROM information_schema.columns WHERE table_name = 'bookings'"
+        assert run_statement(cluster, sql).rows == [["bookingid"]]
+        run_statement(cluster, 'CREATE TABLE copies AS SELECT bookingid AS "CopyId" FROM bookings')
+        assert connection.execute("TABLE freight.copies").description[0].name == "copyid"
+        connection.execute("SET shoal.dialect = 'trino'")
+        connection.execute('CREATE TEMPORARY VIEW v AS SELECT 1 AS "Label"')
+        assert connection.execute("SELECT * FROM v").description[0].name == "Label"
+
+
+def test_delete_looks_up_whole_rows(cluster):
+    run_statement(cluster, "CREATE TABLE loads (id integer, dock integer)")
+    run_statement(cluster, "INSERT INTO loads VALUES (ROW(1, 1)), ROW(2, NULL), (3, NULL), (4, 4)")
+    run_statement(cluster, "DELETE FROM loads WHERE (id, dock) NOT IN (VALUES (1, 1), (2, NULL))")
+    assert run_statement(cluster, "SELECT id FROM loads ORDER BY 1").rows == [[1], [2]]
+    run_statement(cluster, "DELETE FROM loads WHERE (id, dock) IN (VALUES (2, NULL))")
+    assert run_statement(cluster, "SELECT id FROM loads").rows == [[1]]
+
+
+@pytest.mark.parametrize("select_list", ["*", "a, b"])
+@pytest.mark.parametrize(
+    ("dialect", "sql", "expected"),
+    [
+        (
+            "postgresql",
+            "SELECT interval '14 months 2 days' a, 0.25::float8::numeric b",
+            ["1 year 2 mons 2 days", 0.25],
+        ),
+        ("trino", "SELECT INTERVAL '14' MONTH a, INTERVAL '2' DAY b", ["1-2", "2 00:00:00.000"]),
+    ],
+)
+def test_saved_result_keeps_its_values(cluster, select_list, dialect, sql, expected):
+    request = {"sql": sql, "settings": {"shoal.dialect": dialect}}
+    status = requests.post(f"{cluster.get_http_url()}/v1/queries", json=request, timeout=30).json()
+    sql = f"SELECT {select_list} FROM query_result('{status['query_id']}')"
+    assert run_statement(cluster, sql).rows == [expected]
+
+
+@pytest.mark.xfail(strict=True, reason="Trino pushes the test into a filter, and joins by =")
+def test_membership_in_an_outer_filter_uses_equality(cluster):
+    sql = """SELECT a FROM (SELECT a, (a, b) IN (VALUES (1, 1), (2, NULL)) AS is_member
+        FROM (VALUES (1, 1), (2, NULL)) t (a, b)) WHERE is_member"""
+    assert run_statement(cluster, sql).rows == [[1]]
+
+
+@pytest.mark.xfail(strict=True, reason="Trino parses by a second edition of the time zone database")
+def test_parsed_time_before_1970_has_the_offset_of_trino(cluster):
+    sql = "SELECT to_unixtime(from_iso8601_timestamp('1930-01-01'))"
+    answer = fetch_answer(cluster.get_http_url(), Case(sql, time_zone="Europe/Amsterdam"))
+    assert answer.rows == [[-1262305172.0]]
