@@ -15,8 +15,10 @@
 
 Skipping every mask of a dropped column was rejected: a rebuild that renames `salary` to `pay` drops one column and adds another.
 
-**Still open.** K30, the 5 s in which a node shows a version that it has shown before, has its expected failure. A copy or a clone is another table, which no metadata links to its source.
+**A regression, found by another tester (a model).** The search failed, and so denied the table, if an old version had expired commits or a dropped feature. It now skips such versions.
 
-**Test.** The last five tests of `security/test_policy_identities.py`, and `test_policy_barrier.py`.
+**Still open.** The bisection misses a name that a column had only between two equal schemas. K30, the 5 s in which a node shows a version that it has shown before, has its expected failure. A copy or a clone is another table, which no metadata links to its source.
+
+**Test.** The last six tests of `security/test_policy_identities.py`, and `test_policy_barrier.py`.
 
 **Cost.** One ledger read for each policy's table at each node, also if only admins read it. A write by a user with a policy looks its target up once more.

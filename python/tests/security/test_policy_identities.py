@@ -240,6 +240,19 @@ def test_delta_column_that_was_replaced_before_any_read_is_denied(nodes):
     assert_denied(nodes.start_node(), "TABLE hr.staff", 'unmasked column "old_salary"')
 
 
+def test_unreadable_delta_version_does_not_deny_the_table(nodes):
+    directory = write_table(nodes, "staff", "delta")
+    features = ["columnMapping", "futureFeature"]
+    protocol = {"minReaderVersion": 3, "minWriterVersion": 7}
+    protocol |= {"readerFeatures": features, "writerFeatures": features}
+    write_delta_commit(directory, 1, {"protocol": protocol})
+    names = {it: it for it in ["tenant", "salary", "bonus"]}
+    protocol = {"minReaderVersion": 2, "minWriterVersion": 5}
+    write_delta_commit(directory, 2, {"protocol": protocol}, create_delta_metadata("staff", names))
+    nodes.write_users(maria=SALARY_MASK)
+    assert run_query(nodes.start_node(), "SELECT salary FROM hr.staff", "maria") == [(None,)] * 2
+
+
 def test_mask_of_a_dropped_column_allows_the_present_and_hides_the_past(nodes, iceberg_table):
     snapshot_id = iceberg_table.current_snapshot().snapshot_id
     iceberg_table.update_schema().delete_column("salary").commit()

@@ -2,7 +2,7 @@
 
 use delta_kernel::Snapshot;
 use delta_kernel::table_features::ColumnMappingMode;
-use shoal_core::Result;
+use shoal_core::{ErrorKind, Result};
 
 use super::engine::{KERNEL_ROOT, LogEngine};
 use super::log::parse_version;
@@ -22,15 +22,22 @@ pub(super) fn list_column_history(
         let is_checkpoint = file.location.filename()?.contains(".checkpoint.");
         parse_version(file).filter(|version| *version == 0 || is_checkpoint)
     });
+    // No query can read a version whose commits have expired, or that has an unknown feature.
     let load_columns = |version| {
         let snapshot = Snapshot::builder_for(KERNEL_ROOT).at_version(version).build(engine);
-        list_columns(engine, &*snapshot.map_err(|it| engine.convert_error(it))?)
+        let snapshot = snapshot.map_err(|it| engine.convert_error(it));
+        match snapshot.and_then(|it| list_columns(engine, &it)) {
+            Err(error) if matches!(error.kind, ErrorKind::Corrupt | ErrorKind::Unsupported) => {
+                Ok(None)
+            }
+            columns => columns.map(Some),
+        }
     };
     let first_version = first_version.unwrap_or(current.version()).min(current.version());
     let mut history = vec![load_columns(first_version)?];
     // The last of `history` is the schema at `version`, and `pending` has later ones in descending order.
     let mut version = first_version;
-    let mut pending = vec![(current.version(), list_columns(engine, current)?)];
+    let mut pending = vec![(current.version(), Some(list_columns(engine, current)?))];
     while let Some((later_version, columns)) = pending.pop() {
         let is_changed = history.last() != Some(&columns);
         if is_changed && later_version > version + 1 {
@@ -41,7 +48,7 @@ pub(super) fn list_column_history(
             version = later_version;
         }
     }
-    Ok(history)
+    Ok(history.into_iter().flatten().collect())
 }
 
 fn list_columns(engine: &LogEngine, snapshot: &Snapshot) -> Result<ColumnIds> {
