@@ -137,6 +137,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [The target run before and after the redesign](target-run.md)
 - [The target on 96 cores](target-on-96-cores.md)
 - [The cost of the bug fixes](cost-of-fixes.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## Figures of earlier commits
 
@@ -152,9 +153,10 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 
 | File name | Kind |
 |---|---|
-| `loss-*` | Lost data |
-| `wrong-*` | Wrong answers |
-| `sec-*` | Security |
-| `crash-*` | Crashes, hangs and exhausted memory |
-| `prom-*` | Other broken promises |
+| `loss-*`, `d1-*` and so on | Lost data |
+| `wrong-*`, `a1-*` | Wrong answers |
+| `sec-*`, `h1-*` | Security |
+| `crash-*`, `m1-*` | Crashes, hangs and exhausted memory |
+| `l1-*` | Latency and refusals under load |
+| `prom-*`, `e2-*` | Other broken promises |
 | Any other | Differences from PostgreSQL, without an ID |

@@ -1,7 +1,7 @@
 """Views whose tables change their schemas, on one node with an SQLite catalog."""
 
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from uuid import uuid4
 
@@ -306,6 +306,23 @@ def test_only_a_stored_binding_survives_the_recreation_of_a_table(namespace, sql
     assert namespace.read_view() == EXPECTED_ROWS
     with pytest.raises(psycopg.Error, match=UNKNOWN_MESSAGE):
         namespace.read_view("unread")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K16: no file dates the table")
+def test_unread_view_does_not_swap_the_columns_of_an_old_recreated_table(namespace):
+    namespace.create_view(UNION)
+    rows, name = ROWS.select(["destination", "origin"]), namespace.changed.name()
+    namespace.catalog.drop_table(name)
+    table = namespace.catalog.create_table(name, rows.schema, properties=namespace.fixed.properties)
+    first_metadata_path = Path(table.metadata_location.removeprefix("file://"))
+    for index in range(7):
+        table.transaction().set_properties(index=index).commit_transaction()
+    table.append(rows)
+    table.transaction().set_properties(index=7).commit_transaction()
+    first_metadata_path.unlink()
+    delete_earlier_metadata(table)
+    with suppress(psycopg.errors.SyntaxErrorOrAccessRuleViolation):
+        assert namespace.read_view() == EXPECTED_ROWS
 
 
 @pytest.mark.parametrize("dialect", DIALECTS)

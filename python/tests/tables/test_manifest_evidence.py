@@ -83,6 +83,13 @@ def test_decimal_bounds_that_an_import_copied_do_not_prune(warehouse):
     assert warehouse.run_query("SELECT count(*) FROM db.copied WHERE d > 1.5") == [(1,)]
 
 
+@mark_known_bug("K9: the page has no checksum")
+def test_changed_value_in_a_page_without_a_checksum_is_refused(warehouse):
+    path = warehouse.write_file("db/changed_page/a.parquet", {"n": [1, 500, 1000]})
+    path.write_bytes(path.read_bytes().replace(struct.pack("<q", 500), struct.pack("<q", 501)))
+    assert_rows_or_refusal(warehouse, "SELECT sum(n) FROM db.changed_page", [(1501,)])
+
+
 @mark_known_bug("K10: manifests have no checksum of a file")
 @pytest.mark.parametrize("compression", ["none", "gzip"], ids=["same_size", "imported"])
 def test_overwritten_file_with_the_same_row_count_is_refused(warehouse, compression):

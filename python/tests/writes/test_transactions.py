@@ -281,3 +281,13 @@ def test_repeatable_read_sees_all_tables_at_one_moment(cluster, connection, tabl
         ids = list_ids(reader, table)
         connection.execute(f"INSERT INTO {table} VALUES (4); INSERT INTO {table}_copy VALUES (4)")
         assert list_ids(reader, f"{table}_copy") == ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="listings ignore a staged write")
+def test_information_schema_omits_a_table_that_its_transaction_dropped(cluster, table):
+    with cluster.connect() as writer:
+        writer.execute(f"BEGIN; DROP TABLE {table}")
+        sql = "SELECT table_name FROM information_schema.tables WHERE table_name = %s"
+        names = writer.execute(sql, [table[3:]]).fetchall()
+        writer.execute("ROLLBACK")
+    assert names == []
