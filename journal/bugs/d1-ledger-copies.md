@@ -21,3 +21,14 @@ committed a write that had been cancelled. It needed no `--allow-writes`.
 **Tests.** `writes/test_ledger_copies.py`.
 
 **Cost.** Two `HEAD` requests to the ledger for each write. A write that is running during a move of the ledger, or a `chown` of a local one, ends with `40003`.
+
+## Regression: takeovers on the original ledger ended with `40003`
+
+**Found by** a tester (a model), who killed the accepting node. Any manifest in a new table's directory counted as a trace, also a dropped table's. So did another engine's expiry of any snapshot from after the write's start.
+
+**Fix.** A creation's trace is a manifest list with its own snapshot ID. Later manifests and expired snapshots only hide traces, so they count only on a node that never saw the accepting one as a member.
+Any other node has run since before a stop of all nodes could have begun. Manifests from before the accept never count.
+
+**Cost.** After a restart of all nodes, such an expiry still gives `40003`. Each node keeps the ID of every member that it has seen.
+
+**Test.** `test_takeover_commits_despite_other_tables_manifests_and_an_expiry`.

@@ -19,4 +19,23 @@ which also keeps an uncertain `DROP` of a renamed table from succeeding. REST's 
 **Tests.** `writes/test_commit_races.py`, `writes/test_catalog_races.py`.
 
 **Cost.** Files in doubt stay as orphans. The loser of two concurrent creations searches the catalog, and gets `40003` if that takes over 20 s. Two concurrent drops can both succeed.
-A refused commit to a table that is then dropped reports `40001`, although a repeated copy may have applied to the dropped table.
+
+## An applied write reported `40001`
+
+**Found by** a tester (a model). A consumer read and dropped the table between a proxy's two copies of a commit. The refusal counted as final although no table was left to confirm it, and the simulator's checker allowed that.
+
+**Fix.** The outcome is `40003`, at once, unless the node saw the table without the snapshot after the refusal. The allowance is deleted, and the checker also requires `40003` of each write on a copied ledger.
+
+**Cost.** A plain drop between a commit's read of the table and its request now gives `40003` too, since the two cases look alike. Its files stay.
+
+**Test.** `test_repeated_commit_to_a_dropped_table_has_an_unknown_outcome`.
+
+## Regression: the loser of two creations waited for unrelated tables
+
+**Found by** the same tester. One table that answered 503 failed the search, so the loser got `40003` after 60 s.
+
+**Fix.** `IF NOT EXISTS` succeeds whichever table has the name, so it does not search. A search that finds the UUID ignores other tables' errors.
+
+**Open.** Without `IF NOT EXISTS`, the unavailable table may be the created one under a new name, and no catalog looks up a UUID. Reporting `42P07` would bring the false failure back.
+
+**Tests.** `test_losing_creation_with_if_not_exists_needs_no_other_table`, and the expected failure after it.

@@ -25,3 +25,12 @@ There the schema is listed before and after, and the table's UUID under a new na
 request's latency, no trace remains. No file is deleted, so the table can be registered again.
 
 **Tests.** `writes/test_commit_races.py`, `writes/test_catalog_races.py` and `writes/test_hive_commits.py`. The second also tests Glue behind a proxy that enforces `VersionId`.
+
+## Regressions of the `DELETED` entries
+
+**Found by** a tester (a model).
+
+| Bug | Cause | Fix | Test |
+|---|---|---|---|
+| `TRUNCATE` and a replacement failed on a table with a missing manifest | They read all of the parent's manifests | A missing or undecodable manifest or list gets no entries. Java cannot notice the removal of its files | `test_table_with_an_unreadable_manifest_is_replaced` |
+| `TRUNCATE` took about 85 times a manifest's size in memory | All entries were decoded at once | One block and one entry at a time, on a blocking thread. The new entries have no column statistics. Four encoded manifests are still held outside the memory limit | `writes/test_large_manifests.py` |

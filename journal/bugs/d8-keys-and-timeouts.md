@@ -18,3 +18,11 @@
 
 **The simulator** now repeats requests, has writes of another ledger and second plans of a query, and counts the requests against their steps. Seeds 0 to 299 and 1,500 to 9,999 passed.
 It catches K117's two planted bugs, D1 and D2 within six seeds each. "An unknown outcome deletes the files" now takes 2,103 seeds, because the read of the table mostly prevents the loss.
+
+## Regression: another ledger's key discarded other SQL
+
+**Found by** a tester (a model). Two clusters used one key for different statements on one table. The second was confirmed and wrote nothing, because the snapshot recorded only the user and the key.
+
+**Fix.** The recorded hash also covers the SQL and its parameters, so another statement commits.
+
+**Test.** `test_key_of_another_ledger_does_not_discard_other_sql`.

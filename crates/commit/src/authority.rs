@@ -17,6 +17,8 @@ pub const FAILURE_MARKER_NAME: &str = "_shoal-failed";
 
 /// If the lake is unavailable for this long, the ledger counts as unverified.
 const TRACE_SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
+/// The lake's clock may be this far ahead of the ledger's without a dropped table's manifests counting as new.
+const CLOCK_SKEW_MARGIN: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,7 +56,7 @@ async fn may_be_rolled_back(
     };
     let deadline = ledger.get_uptime() + TRACE_SEARCH_TIMEOUT;
     loop {
-        let traces = has_traces(environment, marker).await;
+        let traces = has_traces(environment, header, marker).await;
         // Each trace follows the first step, so that is read last.
         if traces == Ok(false)
             || ledger.read_write_step::<Step>(header.query_id, 0).await?.is_some()
@@ -69,20 +71,29 @@ async fn may_be_rolled_back(
 }
 
 /// Returns whether the lake shows, or may once have shown, that the write began to commit or failed.
-async fn has_traces<E: CommitEnvironment>(environment: &E, marker: &WriteMarker) -> Result<bool> {
+async fn has_traces<E: CommitEnvironment>(
+    environment: &E,
+    header: &QueryHeader,
+    marker: &WriteMarker,
+) -> Result<bool> {
     let Some((table, directory_url)) = marker.table.as_ref().zip(marker.directory_url.as_ref())
     else {
         return Ok(false);
     };
+    // Other writers' commits and expiries are no evidence of a rollback. They can only hide one, and none
+    // has happened if this process ran beside the accepting one.
+    let may_have_stopped = !environment.get_ledger().has_seen_member(header.accepted_by);
     if table.is_new {
-        return environment.has_manifests(table).await;
+        let since = header.accepted_at + CLOCK_SKEW_MARGIN;
+        return Ok(environment.has_manifest_list(table, marker.plan_id).await?
+            || may_have_stopped && environment.has_manifests(table, since).await?);
     }
     let object = environment.load_object(&table.namespace, &table.name).await?;
     let description = object.as_ref().map(E::describe_object);
     // Without its table, the write cannot commit again.
     let Some((_, metadata)) = description.filter(|it| it.0 == table.uuid) else { return Ok(false) };
     Ok(has_snapshot_with(metadata, "snapshot-id", marker.plan_id)
-        || !has_all_snapshots_from(metadata, table.min_sequence_number)
+        || may_have_stopped && !has_all_snapshots_from(metadata, table.min_sequence_number)
         || environment
             .list_files(table, directory_url)
             .await?

@@ -23,7 +23,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use shoal_core::{Error, Result};
-use shoal_ledger::{Ledger, WrittenTable};
+use shoal_ledger::{Ledger, StoreTime, WrittenTable};
 
 pub use authority::FAILURE_MARKER_NAME;
 pub use keys::{KEY_RECORD_KEY, KeyRecord};
@@ -108,8 +108,11 @@ pub trait CommitEnvironment: Send + Sync {
     /// Returns the names of the data files in `directory_url`, and [`FAILURE_MARKER_NAME`] if it is there.
     async fn list_files(&self, table: &WrittenTable, directory_url: &str) -> Result<Vec<String>>;
 
-    /// Returns whether the metadata directory of `table` has any manifest.
-    async fn has_manifests(&self, table: &WrittenTable) -> Result<bool>;
+    /// Returns whether the metadata directory of `table` has any manifest that was written after `since`.
+    async fn has_manifests(&self, table: &WrittenTable, since: StoreTime) -> Result<bool>;
+
+    /// Returns whether the metadata directory of `table` has a manifest list of the snapshot `snapshot_id`.
+    async fn has_manifest_list(&self, table: &WrittenTable, snapshot_id: u64) -> Result<bool>;
 
     /// Returns the URLs of the files that the snapshot `snapshot_id` of `object` has added.
     async fn list_added_files(

@@ -100,6 +100,12 @@ pub(crate) async fn observe_catalog<E: CommitEnvironment>(
     };
     let has_uuid = |uuid: &str| object.as_ref().is_some_and(|it| E::describe_object(it).0 == uuid);
     let renamed = match find_movable_uuid(plan, requests) {
+        // `IF NOT EXISTS` succeeds whichever table has the name.
+        _ if object.is_some()
+            && matches!(plan.change, Change::CreateTable { may_exist: true, .. }) =>
+        {
+            None
+        }
         Some(uuid) if !has_uuid(uuid) => environment.find_object(namespace, uuid).await?,
         _ => None,
     };

@@ -52,6 +52,8 @@ struct Commit<'a, E: CommitEnvironment> {
     last_error: Option<Error>,
     /// This node's last refused request, with its sequence number, until the next observation.
     refused_request: Option<(i64, E::Request)>,
+    /// An observation of the table has shown that this many of the first requests have not applied.
+    settled_request_count: usize,
 }
 
 impl<E: CommitEnvironment> Commit<'_, E> {
@@ -108,20 +110,30 @@ impl<E: CommitEnvironment> Commit<'_, E> {
         {
             environment.discard_request(request).await;
         }
-        let states = Vec::from_iter(requests.iter().map(|request| {
+        let states = Vec::from_iter(requests.iter().enumerate().map(|(index, request)| {
             let SentRequest { sequence_number, refusal } = request;
             let state =
                 metadata.zip(*sequence_number).map(|(it, number)| find_request_state(it, number));
             match (state, refusal) {
+                (None, _) if index < self.settled_request_count => RequestState::Overtaken,
+                // A proxy's first copy may have added its snapshot before the table was dropped.
+                (None, _) if sequence_number.is_some() => RequestState::Unknown,
                 // The catalog has refused it, and no object shows that it had applied before.
                 (None | Some(RequestState::Open), Some(_)) => RequestState::Overtaken,
                 (state, _) => state.unwrap_or(RequestState::Unknown),
             }
         }));
         let is_settled = states.iter().all(|it| *it == RequestState::Overtaken);
+        if is_settled && metadata.is_some() {
+            self.settled_request_count = requests.len();
+        }
         let base = match observation {
             Observation::Invalid(error) => {
-                return self.handle_error(error, is_settled, is_late).await;
+                // Waiting cannot show more once the table is gone and each request has its reply.
+                let is_final = !is_settled
+                    && metadata.is_none()
+                    && requests.iter().all(|it| it.refusal.is_some());
+                return self.handle_error(error, is_settled, is_late || is_final).await;
             }
             Observation::Possible(base) => base,
             Observation::Applied => unreachable!("the write has ended"),
@@ -384,6 +396,7 @@ async fn finish_write<E: CommitEnvironment>(
         progress: (ledger.get_uptime(), 0),
         last_error: None,
         refused_request: None,
+        settled_request_count: 0,
     };
     let outcome = commit.run_to_end().await?;
     clean_up(&commit.history).await;

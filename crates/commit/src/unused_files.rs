@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use shoal_core::{ErrorKind, Result};
-use shoal_ledger::{WriteMarker, WrittenTable};
+use shoal_ledger::{StoreTime, WriteMarker, WrittenTable};
 
 use crate::observation::{has_all_snapshots_from, has_snapshot_with};
 use crate::steps::{History, Step, decode_files};
@@ -73,7 +73,9 @@ async fn list_used_files<E: CommitEnvironment>(
     let WrittenTable { namespace, name, uuid, .. } = table;
     let mut object = environment.load_object(namespace, name).await?;
     object.take_if(|it| E::describe_object(it).0 != uuid);
-    if object.is_none() && (!table.is_new || environment.has_manifests(table).await?) {
+    if object.is_none()
+        && (!table.is_new || environment.has_manifests(table, StoreTime::default()).await?)
+    {
         object = environment.find_object(namespace, uuid).await?;
     }
     // A dropped table can be registered again.

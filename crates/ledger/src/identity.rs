@@ -48,6 +48,16 @@ impl Ledger {
         Ok(header.accepted_by != self.node_id && self.is_member(header.accepted_by))
     }
 
+    /// Records the current members for [`Self::has_seen_member`].
+    pub fn record_members(&self, node_ids: impl Iterator<Item = NodeId>) {
+        self.seen_members.lock().extend(node_ids);
+    }
+
+    /// Returns whether `node_id` has been a member at any time since this process started.
+    pub fn has_seen_member(&self, node_id: NodeId) -> bool {
+        self.seen_members.lock().contains(&node_id)
+    }
+
     /// Returns whether `node_id` is this node or a current member of its cluster.
     pub fn is_member(&self, node_id: NodeId) -> bool {
         node_id == self.node_id || self.membership_test.get().is_some_and(|it| it(node_id))

@@ -43,7 +43,7 @@ mod wall_clock;
 mod write_fence;
 mod writes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
@@ -94,6 +94,7 @@ pub struct Ledger {
     result_fences: Mutex<BTreeMap<QueryId, Arc<WriteFence>>>,
     swept_directories: [SweptDirectory; 2],
     membership_test: std::sync::OnceLock<identity::MembershipTest>,
+    seen_members: Mutex<BTreeSet<NodeId>>,
     write_resolver: std::sync::OnceLock<std::sync::Weak<dyn WriteResolver>>,
 }
 
@@ -115,6 +116,7 @@ impl Ledger {
             result_fences: Mutex::default(),
             swept_directories: SweptDirectory::create_all(),
             membership_test: Default::default(),
+            seen_members: Mutex::default(),
             write_resolver: Default::default(),
         }
     }

@@ -10,14 +10,14 @@ use shoal_commit::{
     Change, CommitEnvironment, FAILURE_MARKER_NAME, KEY_RECORD_KEY, Reply, WritePlan,
 };
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_ledger::{Ledger, Outcome, QueryHeader, WriteResolver, WrittenTable};
+use shoal_ledger::{Ledger, Outcome, QueryHeader, StoreTime, WriteResolver, WrittenTable};
 use shoal_storage::Storage;
 
 use crate::Writer;
 use crate::conflicts::check_history;
 use crate::manifests::{decode_manifest_list, decode_partitions};
 use crate::operators::{count_affected_rows, create_saved_result};
-use crate::snapshots::prepare_snapshot;
+use crate::snapshots::{format_list_prefix, prepare_snapshot};
 use crate::written_files::DataFile;
 
 const MAX_CONCURRENT_DELETIONS: usize = 16;
@@ -187,9 +187,19 @@ impl CommitEnvironment for Writer {
         .await
     }
 
-    async fn has_manifests(&self, table: &WrittenTable) -> Result<bool> {
+    async fn has_manifests(&self, table: &WrittenTable, since: StoreTime) -> Result<bool> {
+        let listing = self.authorize_files(table).await?.list_children(&table.metadata_url).await?;
+        Ok(listing.objects.iter().any(|it| {
+            it.location.extension() == Some("avro")
+                && it.last_modified.timestamp_micros() >= since.0 as i64
+        }))
+    }
+
+    async fn has_manifest_list(&self, table: &WrittenTable, snapshot_id: u64) -> Result<bool> {
         let storage = self.authorize_files(table).await?;
-        Ok(!list_names(&storage, &table.metadata_url, &[".avro"]).await?.is_empty())
+        let prefix = format_list_prefix(snapshot_id as i64);
+        let names = list_names(&storage, &table.metadata_url, &[".avro"]).await?;
+        Ok(names.iter().any(|it| it.starts_with(&prefix)))
     }
 
     async fn list_added_files(

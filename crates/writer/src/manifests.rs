@@ -8,7 +8,7 @@ use shoal_core::{Error, ErrorKind, Result};
 use shoal_scan::Constant;
 use uuid::Uuid;
 
-use crate::containers::Container;
+use crate::containers::{Container, write_container};
 use crate::partitions::{PartitionField, Partitioner};
 use crate::schemas::parse_fields;
 use crate::statistics::{decode_decimal, encode_bound, find_extremes, is_nan};
@@ -206,7 +206,10 @@ pub(crate) fn decode_manifest_list(url: &str, content: &[u8]) -> Result<Vec<Mani
         fields.push(("partitions".to_owned(), create_option(summaries)));
         Ok(ManifestFile(fields))
     };
-    Container::decode(url, content)?.records.into_iter().map(convert_entry).collect()
+    let mut manifests = Vec::new();
+    Container::open(url, content)?
+        .visit_records(|entry| convert_entry(entry).map(|it| manifests.push(it)))?;
+    Ok(manifests)
 }
 
 /// Returns the URL and the partition of each live file in the manifest of any writer. The values lack
@@ -216,7 +219,7 @@ pub(crate) fn decode_partitions(url: &str, content: &[u8]) -> Result<Vec<(String
         Error::new(ErrorKind::Corrupt, format!("cannot read the partitions in {url}: {cause}"))
     };
     let mut partitions = Vec::new();
-    for entry in Container::decode(url, content)?.records {
+    Container::open(url, content)?.visit_records(|entry| {
         let find_field = |name| find_value(find_value(&entry, "data_file")?, name);
         let (Some(Avro::String(path)), Some(Avro::Record(fields))) =
             (find_field("file_path"), find_field("partition"))
@@ -230,7 +233,8 @@ pub(crate) fn decode_partitions(url: &str, content: &[u8]) -> Result<Vec<(String
             });
             partitions.push((path.clone(), values.collect::<Result<_>>()?));
         }
-    }
+        Ok(())
+    })?;
     Ok(partitions)
 }
 
@@ -449,10 +453,10 @@ fn create_option(value: Option<Avro>) -> Avro {
 fn encode_container(
     schema: &Value,
     header: &[(&str, String)],
-    records: impl Iterator<Item = Avro>,
+    mut records: impl Iterator<Item = Avro>,
 ) -> Result<Bytes> {
     let fixed = [("avro.schema", schema.to_string()), ("format-version", "2".to_owned())];
     let entries = header.iter().chain(&fixed);
     let header = entries.map(|(key, value)| ((*key).to_owned(), Avro::Bytes(value.clone().into())));
-    Container { header: header.collect(), records: records.collect() }.encode()
+    write_container(header.collect(), |append_record| records.try_for_each(append_record))
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use shoal_catalog::StoredObject;
 use shoal_core::{Error, ErrorKind, Result, qualify_namespace, split_namespace};
 
@@ -52,11 +52,15 @@ impl Writer {
         };
         let mut objects =
             stream::iter(names).map(load_object).buffer_unordered(MAX_CONCURRENT_LOADS);
-        while let Some(object) = objects.try_next().await? {
-            if object.as_ref().is_some_and(|it| it.get_uuid() == uuid) {
-                return Ok(object);
+        let mut outcome = Ok(None);
+        while let Some(result) = objects.next().await {
+            match result {
+                Ok(Some(object)) if object.get_uuid() == uuid => return Ok(Some(object)),
+                Ok(_) => {}
+                // An unavailable object matters only if no other has the UUID.
+                Err(error) => outcome = Err(error),
             }
         }
-        Ok(None)
+        outcome
     }
 }

@@ -2,14 +2,25 @@
 //! Iceberg's Java library finds the conflicts of a concurrent `UPDATE` or compaction by those.
 
 use apache_avro::types::Value as Avro;
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use shoal_core::Result;
+use shoal_core::{Error, ErrorKind, Result};
 use shoal_storage::Storage;
+use tokio::task::spawn_blocking;
 
-use crate::containers::Container;
+use crate::containers::{Container, write_container};
 use crate::manifests::{DELETED_STATUS, ManifestFile, SnapshotVersion, find_value};
+use crate::report_encoding_error;
 
 const MAX_CONCURRENT_REWRITES: usize = 4;
+const STATISTICS_FIELDS: [&str; 6] = [
+    "column_sizes",
+    "value_counts",
+    "null_value_counts",
+    "nan_value_counts",
+    "lower_bounds",
+    "upper_bounds",
+];
 
 /// For each of `manifests`, writes one in which `snapshot` removes all live files, and returns those.
 pub(crate) async fn write_removals(
@@ -20,8 +31,13 @@ pub(crate) async fn write_removals(
 ) -> Result<Vec<ManifestFile>> {
     let rewrites =
         stream::iter(manifests.into_iter().enumerate()).map(|(index, mut manifest)| async move {
-            let old_content = storage.read(manifest.get_url()).await?;
-            let content = remove_entries(&manifest, &old_content, snapshot.id)?.encode()?;
+            let content = match rewrite_manifest(storage, &manifest, snapshot.id).await {
+                Err(error) if is_unreadable(&error) => {
+                    tracing::warn!(%error, "a replacement omits the entries of an unreadable manifest");
+                    return Ok(None);
+                }
+                result => result?,
+            };
             let url = format!("{url_prefix}{index}.avro");
             let count_live = |unit| {
                 ["added", "existing"]
@@ -47,37 +63,79 @@ pub(crate) async fn write_removals(
             ] {
                 manifest.set_field(name, value);
             }
-            storage.write_object(&url, content).await.map(|()| manifest)
+            storage.write_object(&url, content).await.map(|()| Some(manifest))
         });
-    rewrites.buffered(MAX_CONCURRENT_REWRITES).try_collect().await
+    let manifests: Vec<_> = rewrites.buffered(MAX_CONCURRENT_REWRITES).try_collect().await?;
+    Ok(manifests.into_iter().flatten().collect())
 }
 
-fn remove_entries(manifest: &ManifestFile, content: &[u8], snapshot_id: i64) -> Result<Container> {
-    let mut container = Container::decode(manifest.get_url(), content)?;
-    container.records.retain(|it| find_value(it, "status") != Some(&DELETED_STATUS.into()));
-    for record in &mut container.records {
-        let Avro::Record(fields) = record else { continue };
-        for (name, value) in fields {
-            // Only an added entry inherits its sequence numbers from its manifest.
-            let number = match (name.as_str(), &*value) {
-                ("status", _) => DELETED_STATUS.into(),
-                ("snapshot_id", _) => snapshot_id.into(),
-                (
-                    "sequence_number" | "data_sequence_number" | "file_sequence_number",
-                    Avro::Union(_, it),
-                ) if **it == Avro::Null => manifest.get_number("sequence_number").into(),
-                _ => continue,
-            };
-            *value = match value {
-                Avro::Union(index, it) if **it == Avro::Null => {
-                    Avro::Union(1 - *index, Box::new(number))
+/// Returns whether `error` shows a manifest or a list that no retry can read. The table must stay
+/// replaceable, so the files of such a manifest are removed without entries.
+pub(crate) fn is_unreadable(error: &Error) -> bool {
+    matches!(error.kind, ErrorKind::MissingFile | ErrorKind::Corrupt | ErrorKind::Unsupported)
+}
+
+/// Holds one decoded entry at a time, since all of them take about 85 times the manifest's size.
+async fn rewrite_manifest(
+    storage: &Storage,
+    manifest: &ManifestFile,
+    snapshot_id: i64,
+) -> Result<Bytes> {
+    let (url, sequence_number) =
+        (manifest.get_url().to_owned(), manifest.get_number("sequence_number"));
+    let content = storage.read(&url).await?;
+    let rewrite = move || {
+        let container = Container::open(&url, &content)?;
+        write_container(container.header.clone(), |append_record| {
+            container.visit_records(|mut entry| {
+                if find_value(&entry, "status") == Some(&DELETED_STATUS.into()) {
+                    return Ok(());
                 }
-                Avro::Union(index, _) => Avro::Union(*index, Box::new(number)),
-                _ => number,
-            };
+                mark_deleted(&mut entry, snapshot_id, sequence_number);
+                append_record(entry)
+            })
+        })
+    };
+    spawn_blocking(rewrite).await.map_err(report_encoding_error)?
+}
+
+fn mark_deleted(entry: &mut Avro, snapshot_id: i64, manifest_sequence_number: i64) {
+    let Avro::Record(fields) = entry else { return };
+    for (name, value) in fields {
+        // Only an added entry inherits its sequence numbers from its manifest.
+        let number = match (name.as_str(), &mut *value) {
+            ("status", _) => DELETED_STATUS.into(),
+            ("snapshot_id", _) => snapshot_id.into(),
+            (
+                "sequence_number" | "data_sequence_number" | "file_sequence_number",
+                Avro::Union(_, it),
+            ) if **it == Avro::Null => manifest_sequence_number.into(),
+            ("data_file", Avro::Record(file)) => {
+                remove_statistics(file);
+                continue;
+            }
+            _ => continue,
+        };
+        *value = match value {
+            Avro::Union(index, it) if **it == Avro::Null => {
+                Avro::Union(1 - *index, Box::new(number))
+            }
+            Avro::Union(index, _) => Avro::Union(*index, Box::new(number)),
+            _ => number,
+        };
+    }
+}
+
+/// The statistics are most of an entry, and a file without them conflicts with every filter.
+fn remove_statistics(file: &mut [(String, Avro)]) {
+    for (name, value) in file {
+        if STATISTICS_FIELDS.contains(&name.as_str())
+            && let Avro::Union(index, it) = value
+            && **it != Avro::Null
+        {
+            *value = Avro::Union(1 - *index, Avro::Null.into());
         }
     }
-    Ok(container)
 }
 
 /// Returns the entries of a snapshot's summary for the result of [`write_removals`].

@@ -14,7 +14,7 @@ use crate::manifests::{
     ManifestFile, SnapshotVersion, decode_manifest_list, encode_manifest, encode_manifest_list,
 };
 use crate::partition_specs::find_spec_schema;
-use crate::removed_files::{sum_removals, write_removals};
+use crate::removed_files::{is_unreadable, sum_removals, write_removals};
 use crate::written_files::DataFile;
 
 /// Readers plan with one manifest in a task or in memory.
@@ -69,11 +69,10 @@ pub(crate) async fn prepare_snapshot(
     let kept_parent = parent.filter(|_| keeps_rows);
     let mut removed_totals = Vec::new();
     if let Some(parent) = parent {
-        let url = parent["manifest-list"]
-            .as_str()
-            .ok_or_else(|| create_unsupported_error("after a snapshot without a manifest list"))?;
-        let mut inherited = decode_manifest_list(url, &storage.read(url).await?)?;
-        inherited.retain(ManifestFile::has_live_files);
+        let mut inherited = match read_live_manifests(storage, parent).await {
+            Err(error) if !keeps_rows && is_unreadable(&error) => Vec::new(),
+            result => result?,
+        };
         if !keeps_rows {
             // SeaweedFS's table buckets accept only the names that Java gives its manifests.
             let url_prefix = format!("{}/{}-m", layout.metadata_url, Uuid::new_v4());
@@ -83,7 +82,7 @@ pub(crate) async fn prepare_snapshot(
         }
         manifests.extend(inherited);
     }
-    let list_url = format!("{}/snap-{id}-1-{attempt_id}.avro", layout.metadata_url);
+    let list_url = format!("{}/{}1-{attempt_id}.avro", layout.metadata_url, format_list_prefix(id));
     storage.write_object(&list_url, encode_manifest_list(manifests, version, parent_id)?).await?;
 
     let delete_files = Vec::from_iter(delete_files.values().flatten().cloned());
@@ -122,6 +121,20 @@ pub(crate) async fn prepare_snapshot(
         updates: vec![json!({"action": "add-snapshot", "snapshot": snapshot}), reference],
         urls,
     })
+}
+
+/// Returns the start of the file name of each manifest list that is written for `snapshot_id`.
+pub(crate) fn format_list_prefix(snapshot_id: i64) -> String {
+    format!("snap-{snapshot_id}-")
+}
+
+async fn read_live_manifests(storage: &Storage, snapshot: &Value) -> Result<Vec<ManifestFile>> {
+    let url = snapshot["manifest-list"]
+        .as_str()
+        .ok_or_else(|| create_unsupported_error("after a snapshot without a manifest list"))?;
+    let mut manifests = decode_manifest_list(url, &storage.read(url).await?)?;
+    manifests.retain(ManifestFile::has_live_files);
+    Ok(manifests)
 }
 
 /// A total that `kept_parent` lacks is omitted.

@@ -2,6 +2,7 @@
 
 import json
 import threading
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -11,6 +12,7 @@ import pytest
 from psycopg import errors
 
 from support.catalog_servers import run_glue, run_vending_rest
+from support.local_nodes import call_api, submit_query
 from support.writable_clusters import WritableCluster, run_writable_cluster
 from support.writable_rest_catalog import WritableRestServer
 from support.write_proxies import repeat_request, run_proxy
@@ -88,6 +90,55 @@ def test_repeated_commit_is_found_after_a_rename(cluster, connection):
     cluster.proxy.intercept_once(is_change, repeat_after_rename)
     connection.execute(f"INSERT INTO {name} VALUES (2)")
     assert list_ids(cluster, f"{name}_new") == [1, 2]
+
+
+def test_repeated_commit_to_a_dropped_table_has_an_unknown_outcome(cluster, connection):
+    name = create_table(cluster, 1)
+
+    def repeat_after_drop(request):
+        request.forward()
+        cluster.writer.drop_table(name)
+        return request.forward()
+
+    cluster.proxy.intercept_once(is_change, repeat_after_drop)
+    with pytest.raises(errors.StatementCompletionUnknown, match="was dropped"):
+        connection.execute(f"INSERT INTO {name} VALUES (2)")
+
+
+@pytest.fixture
+def contended_name(cluster):
+    """A name that another writer takes just before Shoal's commit, beside an unavailable table."""
+    name, unavailable_name = f"db.t{uuid.uuid4().hex}", f"db.t{uuid.uuid4().hex}"
+    schema = pa.schema([("id", pa.int32())])
+    metadata = json.loads(
+        cluster.writer.create_table(unavailable_name, schema).metadata.model_dump_json()
+    )
+    staged = json.dumps({"metadata": metadata | {"table-uuid": str(uuid.uuid4())}}).encode()
+
+    def intercept(request):
+        if request.method == "POST" and request.path.endswith("/tables"):
+            return 200, {}, staged
+        if is_change(request):
+            cluster.writer.create_table(name, schema)
+            return 409, {}, b"{}"
+        return (503, {}, b"{}") if unavailable_name.removeprefix("db.") in request.path else None
+
+    cluster.proxy.intercept = intercept
+    yield name
+    cluster.proxy.intercept = lambda _: None
+
+
+def test_losing_creation_with_if_not_exists_needs_no_other_table(connection, contended_name):
+    connection.execute(f"CREATE TABLE IF NOT EXISTS {contended_name} (id int)")
+    assert connection.execute(f"TABLE {contended_name}").fetchall() == []
+
+
+@pytest.mark.xfail(strict=True, reason="the unavailable table may be the created one, renamed")
+def test_losing_creation_needs_no_other_table(cluster, contended_name):
+    node = cluster.nodes[0]
+    query_id = submit_query(node, f"CREATE TABLE {contended_name} (id int)")
+    time.sleep(3)
+    assert "42P07" in call_api(node, f"/v1/queries/{query_id}").text
 
 
 def test_repeated_rename_and_drop_succeed(cluster, connection):

@@ -5,6 +5,7 @@ import shutil
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from psycopg import errors
@@ -168,6 +169,21 @@ def test_truncate_lists_the_files_that_it_removes(cluster, connection, table):
     assert connection.execute(f"TABLE db.{table}").fetchall() == []
     connection.execute(f"INSERT INTO db.{table} VALUES (4)")
     assert list_ids(cluster, table) == [4]
+
+
+@pytest.mark.parametrize("pattern", ["snap-*.avro", "*-m0.avro"])
+@pytest.mark.parametrize("damage_file", [Path.unlink, lambda path: path.write_bytes(b"damaged")])
+@pytest.mark.parametrize(
+    ("sql", "expected"),
+    [("TRUNCATE {}", []), ("CREATE OR REPLACE TABLE {} AS SELECT 2 AS id", [2])],
+)
+def test_table_with_an_unreadable_manifest_is_replaced(
+    cluster, connection, table, pattern, damage_file, sql, expected
+):
+    (path,) = (cluster.lake / table).rglob(pattern)
+    damage_file(path)
+    connection.execute(sql.format(f"db.{table}"))
+    assert list_ids(cluster, table) == expected
 
 
 def test_lake_without_conditional_writes_is_refused(cluster, stand_in, table):

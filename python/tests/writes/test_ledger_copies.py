@@ -7,13 +7,14 @@ import subprocess
 import time
 from contextlib import suppress
 
+import pyarrow as pa
 import pytest
 import requests
 
 from ledger.test_ledger_retention import age_records
-from support.catalog_servers import run_hadoop
+from support.catalog_servers import run_hadoop, run_sqlite
 from support.local_nodes import call_api, run_query, submit_query
-from support.nodes import TIMEOUT_SECONDS, wait_until
+from support.nodes import TIMEOUT_SECONDS, get_metric, wait_until
 from support.writable_clusters import WritableCluster
 from support.write_proxies import run_proxy
 
@@ -130,6 +131,57 @@ def test_keyed_write_is_not_repeated_by_a_ledger_that_lacks_its_key(cluster):
         assert list_ids(cluster) == [1]
     wait_for_status(node, submit_query(node, INSERT, idempotency_key="other"))
     assert list_ids(cluster) == [1, 1]
+
+
+def test_key_of_another_ledger_does_not_discard_other_sql(cluster):
+    for value in [1, 2]:
+        cluster.ledger_url = (cluster.directory / f"ledger{value}").as_uri()
+        node = cluster.start_node()
+        cluster.connect(-1).execute("CREATE TABLE IF NOT EXISTS db.t (id int)")
+        query_id = submit_query(node, f"INSERT INTO db.t VALUES ({value})", idempotency_key="load")
+        assert wait_for_status(node, query_id)["state"] == "succeeded"
+    assert sorted(list_ids(cluster)) == [1, 2]
+
+
+def test_takeover_commits_despite_other_tables_manifests_and_an_expiry(
+    binary_directory, stand_in, tmp_path
+):
+    with (
+        run_sqlite(stand_in, tmp_path) as server,
+        run_proxy(stand_in) as proxy,
+        WritableCluster(binary_directory, tmp_path, server) as cluster,
+    ):
+        server.writer.create_namespace("db")
+        environment = {"AWS_ENDPOINT_URL": proxy.url}
+        first, second = (cluster.start_node(environment=environment) for _ in range(2))
+        cluster.wait_for_members()
+        cluster.connect().execute("CREATE TABLE db.t (id int)")
+        with proxy.hold_uploads(".parquet") as wait_for_upload:
+            insert_id = submit_query(first, INSERT)
+            wait_for_upload()
+            table = cluster.load_table("db.t")
+            for value in [2, 3]:
+                table.append(pa.table({"id": pa.array([value], pa.int32())}))
+            table.maintenance.expire_snapshots().by_id(table.snapshots()[-2].snapshot_id).commit()
+
+            hold_upload, creation_paths = proxy.intercept, []
+
+            def record_upload(request):
+                if request.is_upload(".parquet") and "/created" in request.path:
+                    creation_paths.append(request.path)
+                return hold_upload(request)
+
+            proxy.intercept = record_upload
+            creation_id = submit_query(first, "CREATE TABLE db.created AS SELECT 1 AS id")
+            wait_until(lambda: creation_paths)
+            # A catalog may give a new table the location of a dropped one.
+            directory = stand_in.root / creation_paths[0].lstrip("/").split("/data/")[0]
+            (directory / "metadata").mkdir(parents=True, exist_ok=True)
+            (directory / "metadata" / "snap-1-1-dropped.avro").write_bytes(b"")
+            os.kill(first["pid"], signal.SIGKILL)
+            wait_until(lambda: get_metric(second, "shoal_cluster_members") == 1)
+        states = [wait_for_status(second, it)["state"] for it in (insert_id, creation_id)]
+        assert (states, sorted(list_ids(cluster))) == (["succeeded"] * 2, [1, 2, 3])
 
 
 def test_late_deletion_of_the_first_bindings_does_not_repeat_a_keyed_write(cluster):

@@ -69,11 +69,11 @@ pub(super) fn decode_container(bytes: &[u8]) -> DecodeResult<RecordBatch> {
 
 /// Returns the record count and the decompressed data of each block of the Avro file `bytes`.
 pub fn decompress_avro_blocks<'a>(
-    url: &str,
+    url: &'a str,
     bytes: &'a [u8],
-) -> shoal_core::Result<Vec<Block<'a>>> {
-    let decompress = || -> DecodeResult<_> { list_blocks(bytes)?.collect() };
-    decompress().map_err(|error| error.attach_url(url))
+) -> shoal_core::Result<impl Iterator<Item = shoal_core::Result<Block<'a>>>> {
+    let blocks = list_blocks(bytes).map_err(|error| error.attach_url(url))?;
+    Ok(blocks.map(move |block| block.map_err(|error| error.attach_url(url))))
 }
 
 fn list_blocks(bytes: &[u8]) -> DecodeResult<impl Iterator<Item = DecodeResult<Block<'_>>>> {

@@ -420,6 +420,7 @@ impl ControlLoop {
 
     fn handle_members(&mut self, members: &[Member]) {
         let peers: Vec<_> = members.iter().map(convert_member).collect();
+        self.ledger.record_members(members.iter().map(|it| it.id));
         self.handle.members.store(Arc::new(peers.clone()));
         self.handle_event(Event::MembersChanged(peers));
         self.state.send_modify(|state| state.member_count = members.len().max(1));

@@ -10,6 +10,7 @@ use datafusion::scalar::ScalarValue;
 use pgwire::messages::extendedquery::{Execute, MESSAGE_TYPE_BYTE_EXECUTE, PortalSuspended};
 use pgwire::messages::response::EmptyQueryResponse;
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_sql::Statement;
 
 use super::connection::Connection;
 use super::cursors::Cursor;
@@ -95,13 +96,13 @@ impl Connection {
         name: &str,
     ) -> Result<Option<SchemaRef>, Failure> {
         let is_execute_next = self.wire.peek_message_type() == Some(MESSAGE_TYPE_BYTE_EXECUTE);
-        let portal = self.get_portal(name)?;
-        portal.descriptions = Descriptions::default();
-        let should_run = match portal.statement.as_ref().map(|it| &it.row_source) {
-            Some(RowSource::Query | RowSource::Explain) => is_execute_next,
-            Some(RowSource::Reattach) => true,
+        let should_run = match self.resolve_row_source(name)? {
+            RowSource::Query | RowSource::Explain => is_execute_next,
+            RowSource::Reattach => true,
             _ => false,
         };
+        let portal = self.get_portal(name)?;
+        portal.descriptions = Descriptions::default();
         let schema = match (&portal.state, portal.statement.clone()) {
             (PortalState::Open(cursor), _) => Some(cursor.schema.clone()),
             (PortalState::Unstarted, _) if should_run => Some(self.open_cursor(name).await?.schema),
@@ -146,18 +147,26 @@ impl Connection {
 
     /// Returns the cursor of a portal whose statement is a query, and runs that if necessary.
     pub(super) async fn open_cursor(&mut self, name: &str) -> Result<Cursor, Failure> {
-        let cursor = match self.get_portal(name)?.statement.clone() {
-            Some(query)
-                if matches!(
-                    query.row_source,
-                    RowSource::Query | RowSource::Explain | RowSource::Reattach
-                ) =>
-            {
-                Box::pin(self.run_portal(name, &query)).await?
-            }
-            _ => None,
-        };
+        let cursor =
+            match (self.resolve_row_source(name)?, self.get_portal(name)?.statement.clone()) {
+                (RowSource::Query | RowSource::Explain | RowSource::Reattach, Some(query)) => {
+                    Box::pin(self.run_portal(name, &query)).await?
+                }
+                _ => None,
+            };
         Ok(cursor.ok_or_else(|| create_state_error(name, "is not a query"))?)
+    }
+
+    /// Returns how the portal `name` returns rows. An `EXECUTE` that has not run returns none if its
+    /// prepared statement is a write.
+    fn resolve_row_source(&mut self, name: &str) -> Result<RowSource> {
+        let portal = self.get_portal(name)?;
+        let is_unstarted = matches!(portal.state, PortalState::Unstarted);
+        let mut statement = portal.statement.clone().unwrap_or_default();
+        if is_unstarted && let Some(Statement::Execute { name, .. }) = &statement.parsed {
+            statement = self.get_statement(name)?.statement.clone().unwrap_or_default();
+        }
+        Ok(statement.row_source.clone())
     }
 
     /// Keeps a client that recovers from an error from reading on past rows that it never received.

@@ -19,7 +19,7 @@ use shoal_commit::{
 };
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_ledger::{
-    Ledger, Outcome, QueryHeader, RecordStore, SavedResult, WriteResolver, WrittenTable,
+    Ledger, Outcome, QueryHeader, RecordStore, SavedResult, StoreTime, WriteResolver, WrittenTable,
 };
 
 use crate::store::{StoreClient, create_error};
@@ -231,8 +231,12 @@ impl CommitEnvironment for CatalogClient {
         Ok(entries.iter().filter_map(|it| it.key.rsplit('/').next().map(String::from)).collect())
     }
 
-    async fn has_manifests(&self, table: &WrittenTable) -> Result<bool> {
+    async fn has_manifests(&self, table: &WrittenTable, _since: StoreTime) -> Result<bool> {
         Ok(self.load_version(&table.name).await?.find_uuid() == Some(&table.uuid))
+    }
+
+    async fn has_manifest_list(&self, table: &WrittenTable, _snapshot_id: u64) -> Result<bool> {
+        self.has_manifests(table, StoreTime::default()).await
     }
 
     async fn list_added_files(

@@ -231,6 +231,14 @@ impl World {
                     self.writes.as_ref().is_some_and(|it| it.copied_plans.contains(&id))
                 }) =>
                 {
+                    if !matches!(
+                        manifest.map(|it| &it.outcome),
+                        Some(Outcome::Failed(Error { kind: ErrorKind::UnknownOutcome, .. }))
+                    ) {
+                        return Err(format!(
+                            "write {query_id} has a definite outcome on a copy of its ledger"
+                        ));
+                    }
                     0..=0
                 }
                 (Some(Outcome::Failed(Error { kind: ErrorKind::UnknownOutcome, .. })), _) => {
@@ -242,10 +250,6 @@ impl World {
                     usize::from(self.has_table(uuid)) * 2..=1
                 }
                 (Some(Outcome::Succeeded(_)), _) => 1..=1,
-                // Nothing shows that the first copy of a refused request applied to a dropped table.
-                (Some(_), Some(Change::UpdateTable { uuid, .. })) if !self.has_table(uuid) => {
-                    0..=usize::from(commits.iter().any(|it| it.is_repeated))
-                }
                 (Some(_), _) => 0..=0,
                 (None, _) => 0..=usize::from(self.may_have_expired(index)),
             };
