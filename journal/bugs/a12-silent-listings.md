@@ -14,3 +14,6 @@
 
 **Still open.** A listing of many tables omits the columns of unreadable ones, and the tables of a forbidden namespace. Failing it instead would let one ORC table or one forbidden namespace stop every
 tool from browsing a catalog, and the protocols have no row for an error. `test_columns_of_all_tables_omit_none_silently` is expected to fail.
+
+**A regression, fixed.** A tester (a model) found that one ORC table failed SQLAlchemy's reflection of its schema, which names all tables in one query. Only a query for a single table now gets the
+error (`test_unreadable_table_does_not_hide_another_named_one`).

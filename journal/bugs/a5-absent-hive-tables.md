@@ -16,6 +16,7 @@
 
 **Cost.** Each scan asks the metastore once more, and with partitions sends up to six more listings. `REPEATABLE READ` lists every partition, and refuses over 100,000.
 Spark 4.1's `INSERT OVERWRITE … PARTITION (p = 1)` without rows deletes the directory and keeps the partition. On a local disk that equals a lost directory, and is now `58P01`.
+That refusal is an open bug (`test_partition_that_spark_overwrote_without_rows_is_empty`). Reading the partition as empty would bring back the silent loss of a moved directory's rows.
 
 **Still open (K15).** A writer that replaces files in place, without a job ID in their names or a staging directory, leaves after half of its work the files of a finished write of
 fewer partitions. An object store's prefix without keys likewise equals an empty partition. Listing twice would not help while the writer pauses. `test_overwrite_without_a_job_id_is_not_read_in_part` is expected to fail.

@@ -17,3 +17,6 @@
 **Cost.** `char(n)` columns skip no row groups or Delta files. Cached columns of an earlier version are not reused. A writer with that root name, no key and the Gregorian calendar would have its dates before 1582 shifted.
 
 **Leads ruled out.** Spark 4.1 also returns `abcdef` for a `varchar(3)`, so it is not cut. It refuses an unannotated `INT32` of 125 under `decimal(10,2)`; the file says that it is the integer 125, which Shoal returns.
+
+**Open.** A tester (a model) showed that a trimmed column no longer equals its padded value, as in a join with a `string` copy. That needs a column type that ignores trailing spaces
+in comparisons. The fix stays, because unpadded constants, which missed before, are the usual form. `test_char_column_equals_a_padded_value` is expected to fail.

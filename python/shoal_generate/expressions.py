@@ -31,7 +31,7 @@ _TYPE_WEIGHTS = dict(zip(Type, (8, 3, 2, 1, 1, 1, 1, 1), strict=True))
 _LITERALS: Templates = {
     Type.INTEGER: ("1", "0", "2", "3", "5", "(-1)", "20"),
     Type.TEXT: [f"'{text}'" for text in TEXTS],
-    Type.DECIMAL: ("1.00", "0.25", "(-2.00)", "3.50"),
+    Type.DECIMAL: ("1.00", "0.25", "(-2.00)", "3.50", "0.00"),
     Type.FLOAT: ("1::float8", "0::float8", "0.25::float8", "7.75::float8"),
     Type.DATE: ("DATE '2023-12-25'", "DATE '2024-01-01'", "DATE '2024-02-29'"),
     Type.BOOLEAN: ("true", "false"),

@@ -225,14 +225,14 @@ impl SystemCatalog {
 
     /// Returns the schema of each of `tables`, which come from [`Self::list_tables`].
     ///
-    /// A table that was dropped has no columns. Unless the client asked for exactly these tables
-    /// (`are_named`), neither has one that is forbidden or corrupt, or needs an unsupported feature, so
+    /// A table that was dropped has no columns. Unless the client asked for only that table
+    /// (`is_named`), neither has one that is forbidden or corrupt, or needs an unsupported feature, so
     /// that it does not hide the others.
     pub async fn load_schemas(
         &self,
         session: &Session,
         tables: Vec<TableEntry>,
-        are_named: bool,
+        is_named: bool,
     ) -> Result<Vec<SchemaRef>> {
         let loads = tables.iter().map(|table| match table.is_temporary() {
             true => {
@@ -242,7 +242,7 @@ impl SystemCatalog {
             false => self.source.load_schema(table),
         });
         let loads = tables.iter().zip(loads).collect();
-        let schemas = self.collect_details(loads, are_named).await?.into_iter();
+        let schemas = self.collect_details(loads, is_named).await?.into_iter();
         Ok(schemas.map(|schema| schema.unwrap_or_else(|| Arc::new(Schema::empty()))).collect())
     }
 
@@ -266,12 +266,12 @@ impl SystemCatalog {
     async fn collect_details<T>(
         &self,
         loads: Vec<(&TableEntry, DetailLoad<'_, T>)>,
-        are_named: bool,
+        is_named: bool,
     ) -> Result<Vec<Option<T>>> {
         use ErrorKind::{
             Corrupt, LimitExceeded, MissingFile, PermissionDenied, UndefinedTable, Unsupported,
         };
-        let table_error_kinds: &[_] = match are_named {
+        let table_error_kinds: &[_] = match is_named {
             true => &[UndefinedTable],
             false => &[
                 Corrupt,

@@ -197,10 +197,10 @@ impl Context {
                 missing_tables.push(table.clone());
             }
         }
-        let are_named = (missing_tables.iter().zip(&missing_oids))
-            .all(|(table, oid)| self.constants.names_table(&table.name, *oid));
+        let is_named = matches!((&missing_tables[..], &missing_oids[..]), ([table], [oid])
+            if self.constants.names_table(&table.name, *oid));
         let loaded =
-            self.wait_for(self.catalog.load_schemas(&self.session, missing_tables, are_named))?;
+            self.wait_for(self.catalog.load_schemas(&self.session, missing_tables, is_named))?;
         schemas.extend(missing_oids.into_iter().zip(loaded));
         Ok(())
     }

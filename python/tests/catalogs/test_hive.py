@@ -290,6 +290,23 @@ def test_char_values_are_not_padded(hive, clause):
         assert hive.run_query(f"SELECT * FROM {name} WHERE {condition}") == [("HAM", ["a"], "eu")]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the column is trimmed text")
+def test_char_column_equals_a_padded_value(hive):
+    hive.run_spark("CREATE TABLE db.padded (code CHAR(5)) USING parquet")
+    hive.run_spark("INSERT INTO db.padded VALUES ('HAM')")
+    assert hive.run_query("SELECT count(*) FROM db.padded WHERE code = 'HAM  '") == [(1,)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=psycopg.errors.UndefinedFile, reason="it equals a lost directory"
+)
+def test_partition_that_spark_overwrote_without_rows_is_empty(hive):
+    hive.run_spark("CREATE TABLE db.emptied (id INT, p STRING) USING parquet PARTITIONED BY (p)")
+    hive.run_spark("INSERT INTO db.emptied VALUES (1, 'a'), (2, 'b')")
+    hive.run_spark("INSERT OVERWRITE db.emptied PARTITION (p = 'a') SELECT 3 WHERE false")
+    assert hive.run_query("SELECT * FROM db.emptied") == [(2, "b")]
+
+
 def test_spark_options_that_select_files_are_refused_by_name(hive):
     directory = hive.directory / "selected"
     directory.mkdir()

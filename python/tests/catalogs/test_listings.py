@@ -38,6 +38,12 @@ def test_columns_of_a_named_table_that_is_unreadable_are_an_error(damaged, sql):
     assert len(damaged.run_query(sql.replace("broken", "intact"))) == 1
 
 
+def test_unreadable_table_does_not_hide_another_named_one(damaged):
+    """SQLAlchemy names all tables of a schema in one query."""
+    sql = f"{COLUMNS_SQL} AND table_name IN ('broken', 'intact')"
+    assert ("intact",) in damaged.run_query(sql)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K26: the table has no columns")
 def test_columns_of_all_tables_omit_none_silently(damaged):
     with suppress(DataCorrupted):

@@ -118,3 +118,15 @@ def test_lambda_parameter_does_not_reach_the_view_of_a_policy(nodes):
         subquery = "(SELECT array_agg(note) FROM sales.orders)"
         sql = f"SELECT reduce(ARRAY[1], 'maria', (s, x) -> s, name -> {subquery})"
         assert connection.execute(sql).fetchall() == [(["visible"],)]
+
+
+@pytest.mark.parametrize("is_mask", [False, True])
+def test_time_zone_of_a_view_does_not_reach_a_policy(nodes, is_mask):
+    create_tables(nodes.catalog)
+    # The hour is 12 in a zone that is 12 hours behind UTC.
+    node = apply_policy(nodes, "tenant <= 1 + extract(hour FROM timestamptz '2024-01-02')", is_mask)
+    with connect_postgres(node, "maria") as connection:
+        connection.execute("SET TimeZone = 'Etc/GMT+12'")
+        connection.execute(f"CREATE TEMP VIEW own AS {SQL}")
+        notes = connection.execute("SELECT note FROM own WHERE note IS NOT NULL").fetchall()
+    assert notes == [("visible",)]

@@ -164,7 +164,9 @@ def test_view_without_a_binding_is_read(cluster, connection, stand_in, table):
     metadata = json.loads(path.read_text())
     del metadata["versions"][0]["summary"]["shoal.binding"]
     path.write_text(json.dumps(metadata))
-    assert connection.execute(f"SELECT a, b < '10' FROM {table}_view").fetchall() == [(4, True)]
+    # Other stored views rely on the declared type, which is text.
+    rows = connection.execute(f"SELECT a, b, length(b) FROM {table}_view").fetchall()
+    assert rows == [(4, "4", 1)]
 
 
 def test_dropped_column_is_an_error(connection, table, view):

@@ -98,7 +98,7 @@ pub(crate) fn parse_view(url: &str, content: &[u8], max_bytes: u64) -> Result<Vi
     };
     Ok(View {
         schema: schema.query_schema,
-        has_query_types: find_summary_value("engine-name") == Some("shoal"),
+        has_query_types: creation_binding.is_some(),
         creation_binding,
         created_at_ms,
         schema_log,

@@ -153,7 +153,7 @@ impl<'a> Binder<'a> {
         let root = Scope::new(Clause::Constant, self.namespace.create_namer());
         // This lists every field, so that a new one cannot reach the other text by omission.
         let Self {
-            typer: _,
+            typer,
             cte_ids: _,
             namespace: _,
             volatile_call_count: _,
@@ -174,6 +174,7 @@ impl<'a> Binder<'a> {
             mem::take(template_arguments),
             mem::take(environment),
             mem::take(is_in_policy),
+            typer.literal_zone.take(),
         );
         let result = bind(self);
         (
@@ -184,6 +185,7 @@ impl<'a> Binder<'a> {
             self.template_arguments,
             self.environment,
             self.is_in_policy,
+            self.typer.literal_zone,
         ) = saved;
         self.typer.set_dialect(outer_dialect)?;
         result

@@ -5,8 +5,6 @@ mod declared_columns;
 pub(super) mod origins;
 mod query_types;
 
-use std::mem;
-
 use datafusion::common::{DataFusionError, Result};
 use shoal_core::ErrorKind;
 use shoal_functions::datetime::parse_zone;
@@ -27,12 +25,11 @@ impl<'a> Binder<'a> {
         let binding = view.definition.creation_binding.as_ref();
         let zone =
             binding.filter(|_| dialect == Dialect::Postgres).map(|it| parse_zone(&it.time_zone));
-        let outer_zone = mem::replace(&mut self.typer.literal_zone, zone.transpose()?);
         let result = self.run_isolated(&view.sources, dialect, |binder| {
+            binder.typer.literal_zone = zone.transpose()?;
             let query = binder.bind_result_query(&view.body.query.parsed.tree)?;
             binder.project_declared_columns(view, query, has_same_dialect)
         });
-        self.typer.literal_zone = outer_zone;
         result.map_err(|error| {
             let mut error = convert_error(error);
             // The engine has accepted the call, through an implicit cast or another signature.
