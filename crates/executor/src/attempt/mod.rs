@@ -66,10 +66,12 @@ pub(crate) async fn run_attempt(
     });
     let input_reservation = create_reservation("a shuffled input", &query.memory.operators);
     let attempt = Attempt { executor, query, share, assignment, on_wait, input_reservation };
+    // The future has tens of kilobytes, which each enclosing one would copy on the stack.
+    let run = Box::pin(attempt.run_with_restarts(on_loaded));
     tokio::select! {
         biased;
         cause = wait_for_stop(account) => Err(cause.into()),
-        outcome = Arc::clone(account).poll_in_scope(attempt.run_with_restarts(on_loaded)) => outcome,
+        outcome = Arc::clone(account).poll_in_scope(run) => outcome,
     }
 }
 
