@@ -1,24 +1,23 @@
 """The command line. Prints violations, then the run's figures, as JSON lines."""
 
 import argparse
-import json
-import os
 import signal
 import sys
-import tempfile
-from collections import Counter
-from dataclasses import asdict
 from pathlib import Path
 
-from shoal_faults.check import find_violations
+from shoal_faults.check import find_violations, report_violations
 from shoal_faults.fault_log import merge_fault_logs
 from shoal_faults.figures import compute_figures
 from shoal_faults.lake import REFERENCE_DIRECTORY
-from shoal_faults.options import add_load_arguments, create_load_options
+from shoal_faults.options import (
+    add_load_arguments,
+    add_run_arguments,
+    create_load_options,
+    create_output_directory,
+)
 from shoal_faults.record import RECORD_FILE, read_record
 from shoal_faults.run import record_run
 
-MAX_PRINTED_VIOLATIONS = 20
 MIN_NODE_COUNT = 2
 
 
@@ -29,7 +28,6 @@ def parse_arguments() -> argparse.Namespace:
         epilog="The exit status is 0 only if the record violates no promise.",
         formatter_class=argparse.ArgumentDefaultsHelpFormatter,
     )
-    binary_directory = os.environ.get("SHOAL_BIN_DIR", "target/release")
     add = parser.add_argument
     add("--nodes", type=int, default=6, help="single-threaded nodes")
     add("--zones", type=int, default=0, help="zones, which adds their partitions; 0 for none")
@@ -38,9 +36,7 @@ def parse_arguments() -> argparse.Namespace:
         "--delta", action="store_true", help="the large table is a Delta table, in a second catalog"
     )
     add("--drains", type=int, default=2, help="SIGTERMs under pooled clients, after the faults")
-    add("--binaries", type=Path, default=binary_directory, help="has shoal and shoal-store")
-    add("--output", type=Path, help="an empty directory for the run; a temporary one if omitted")
-    add("--check-only", action="store_true", help="check the run that is already in --output")
+    add_run_arguments(parser)
     add("--fault-log", type=Path, nargs="+", default=[], help="the events on other machines")
     add("--min-takeovers", type=int, default=0, help="drivers that must be replaced in mid-query")
     arguments = parser.parse_args()
@@ -50,10 +46,7 @@ def parse_arguments() -> argparse.Namespace:
         parser.error(f"--zones is {arguments.zones}, expected 0, or 2 to --nodes")
     if min(arguments.duration, arguments.rows, arguments.rate) <= 0 or arguments.seed < 0:
         parser.error("--duration, --rows and --rate must be positive, and --seed not negative")
-    if arguments.check_only and not arguments.output:
-        parser.error("--check-only needs --output")
-    if not arguments.check_only and arguments.output and any(arguments.output.glob("*")):
-        parser.error(f"--output {arguments.output} is not empty")
+    arguments.output = create_output_directory(parser, arguments)
     return arguments
 
 
@@ -61,11 +54,9 @@ def main() -> int:
     arguments = parse_arguments()
     # SIGTERM then unwinds the stack as SIGINT does, which stops the child processes.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    directory = Path(arguments.output or tempfile.mkdtemp(prefix="shoal-faults-")).resolve()
+    directory = arguments.output
     try:
         if not arguments.check_only:
-            print(f"recording the run in {directory}", file=sys.stderr)
-            directory.mkdir(parents=True, exist_ok=True)
             options = create_load_options(arguments)
             record_run(
                 arguments.binaries,
@@ -82,12 +73,7 @@ def main() -> int:
         print(f"error: {error}", file=sys.stderr)
         return 2
     violations = find_violations(record, directory / REFERENCE_DIRECTORY, arguments.min_takeovers)
-    lines = [json.dumps(asdict(violation)) + "\n" for violation in violations]
-    (directory / "violations.jsonl").write_text("".join(lines), encoding="utf-8")
-    sys.stdout.writelines(lines[:MAX_PRINTED_VIOLATIONS])
-    counts = Counter(violation.promise for violation in violations)
-    print(json.dumps({"violations": counts} | compute_figures(record)))
-    return 1 if violations else 0
+    return report_violations(directory, violations, compute_figures(record))
 
 
 if __name__ == "__main__":

@@ -1,7 +1,10 @@
 """The check of a record against all promises."""
 
-from collections.abc import Iterator
-from dataclasses import dataclass
+import json
+import sys
+from collections import Counter
+from collections.abc import Iterator, Mapping
+from dataclasses import asdict, dataclass
 from pathlib import Path
 
 from shoal_faults.answers import check_answers
@@ -10,6 +13,7 @@ from shoal_faults.promises import QUERY_CHECKS
 from shoal_faults.record import BUSY, CORRECT_ROWS, FIRST_BURST_INDEX, SHUTDOWN, Record
 
 MIN_SUCCESS_SHARE = 0.99
+MAX_PRINTED_VIOLATIONS = 20
 
 
 @dataclass(frozen=True)
@@ -35,7 +39,7 @@ def find_violations(
         Violation("deadline", "the ledger still lists the query as active", query_id)
         for query_id in record.recovery.active_query_ids
     ]
-    violations += _check_nodes(record)
+    violations += check_nodes(record)
     violations += _check_isolation(record)
     violations += _check_success_share(histories)
     violations += _check_coverage(record, histories, min_takeover_count)
@@ -44,6 +48,18 @@ def find_violations(
         for mismatch in check_answers(record, histories, lake_directory)
     ]
     return violations
+
+
+def report_violations(
+    directory: Path, violations: list[Violation], figures: Mapping[str, object]
+) -> int:
+    """Save `violations`, print the first ones and `figures`, and return the exit status."""
+    lines = [json.dumps(asdict(violation)) + "\n" for violation in violations]
+    (directory / "violations.jsonl").write_text("".join(lines), encoding="utf-8")
+    sys.stdout.writelines(lines[:MAX_PRINTED_VIOLATIONS])
+    counts = Counter(violation.promise for violation in violations)
+    print(json.dumps({"violations": counts, **figures}))
+    return 1 if violations else 0
 
 
 def group_by_driver_loss(histories: list[QueryHistory]) -> dict[str, list[QueryHistory]]:
@@ -78,7 +94,7 @@ def count_takeovers(histories: list[QueryHistory]) -> int:
     )
 
 
-def _check_nodes(record: Record) -> Iterator[Violation]:
+def check_nodes(record: Record) -> Iterator[Violation]:
     for node_exit in record.node_exits:
         name = f"node {node_exit.node_id}"
         if node_exit.status != node_exit.expected_status:

@@ -1,7 +1,11 @@
-"""The options of the lake and the load, for runs on one machine and on several."""
+"""The options of the output, the lake and the load, for runs on one machine and on several."""
 
 import argparse
+import os
+import sys
+import tempfile
 from dataclasses import dataclass
+from pathlib import Path
 
 #: Longer than the deadline for an outcome plus the longest pause, so no query needs an older file.
 FILE_RETENTION_SECONDS = 180
@@ -16,6 +20,30 @@ class LoadOptions:
     burst_size: int
     #: How long the files of an expired snapshot remain.
     file_retention_seconds: float
+
+
+def add_run_arguments(parser: argparse.ArgumentParser) -> None:
+    binary_directory = os.environ.get("SHOAL_BIN_DIR", "target/release")
+    add = parser.add_argument
+    add("--binaries", type=Path, default=binary_directory, help="has shoal and shoal-store")
+    add("--output", type=Path, help="an empty directory for the run; a temporary one if omitted")
+    add("--check-only", action="store_true", help="check the run that is already in --output")
+
+
+def create_output_directory(parser: argparse.ArgumentParser, arguments: argparse.Namespace) -> Path:
+    """With `--check-only`, return the existing directory."""
+    if arguments.check_only and not arguments.output:
+        parser.error("--check-only needs --output")
+    if not arguments.check_only and arguments.output and any(arguments.output.glob("*")):
+        parser.error(f"--output {arguments.output} is not empty")
+    directory = Path(arguments.output or tempfile.mkdtemp(prefix="shoal-faults-")).resolve()
+    if not arguments.check_only:
+        print(f"recording the run in {directory}", file=sys.stderr)
+        try:
+            directory.mkdir(parents=True, exist_ok=True)
+        except OSError as error:
+            parser.error(str(error))
+    return directory
 
 
 def add_load_arguments(parser: argparse.ArgumentParser) -> None:

@@ -9,7 +9,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from http.client import HTTPConnection
 from pathlib import Path
@@ -108,6 +108,9 @@ class NodeOptions:
     #: With 0, the nodes have no zones.
     zone_count: int = 0
     has_delta_catalog: bool = False
+    ledger_url: str = LEDGER_URL
+    arguments: list[str] = field(default_factory=list)
+    environment: dict[str, str] = field(default_factory=dict)
 
 
 @dataclass(eq=False)
@@ -199,7 +202,7 @@ class Cluster:
         cache_directory = options.cache_directory / str(slot_index)
         command = prepare_disk(cache_directory, disk_state, Random(len(self._started_nodes)))
         command = [*command, str(options.program), "node", f"--cache-dir={cache_directory}"]
-        command += ["--catalog", CATALOG_URL, "--ledger", LEDGER_URL]
+        command += ["--catalog", CATALOG_URL, "--ledger", options.ledger_url, *options.arguments]
         command += [f"--catalog={DELTA_CATALOG}={DELTA_CATALOG_URL}"] * options.has_delta_catalog
         command += ["--threads=1", f"--memory-limit={NODE_MEMORY_LIMIT}"]
         command += [f"--config={options.config_path}"] if options.config_path else []
@@ -252,8 +255,7 @@ class Cluster:
             log_writer=log_writer,
         )
 
-    @staticmethod
-    def _spawn_process(command: list[str], store_port: str) -> subprocess.Popen[bytes]:
+    def _spawn_process(self, command: list[str], store_port: str) -> subprocess.Popen[bytes]:
         environment = {
             **{name: value for name, value in os.environ.items() if name.startswith("SHOAL_")},
             "AWS_ENDPOINT_URL": f"http://{LOOPBACK_HOST}:{store_port}",
@@ -263,6 +265,7 @@ class Cluster:
             "AWS_SECRET_ACCESS_KEY": "any",
             "AWS_EC2_METADATA_DISABLED": "true",
             "NO_COLOR": "1",
+            **self._options.environment,
         }
         pipe = subprocess.PIPE
         return subprocess.Popen(command, env=environment, stdout=pipe, stderr=pipe)

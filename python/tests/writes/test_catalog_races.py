@@ -11,11 +11,12 @@ import pyarrow as pa
 import pytest
 from psycopg import errors
 
+from shoal_faults.http_proxy import repeat_request, run_proxy
+from shoal_faults.writes.catalogs import GLUE_CONFLICT, forward_to_glue
 from support.catalog_servers import run_glue, run_vending_rest
 from support.local_nodes import call_api, submit_query
 from support.writable_clusters import WritableCluster, run_writable_cluster
 from support.writable_rest_catalog import WritableRestServer
-from support.write_proxies import repeat_request, run_proxy
 
 
 @pytest.fixture(scope="module")
@@ -23,7 +24,7 @@ def cluster(binary_directory, minio, tmp_path_factory):
     directory = tmp_path_factory.mktemp("rest-races")
     with (
         run_vending_rest(minio, directory, WritableRestServer) as server,
-        run_proxy(minio, server.url.removesuffix("/api")) as proxy,
+        run_proxy(server.url.removesuffix("/api")) as proxy,
         WritableCluster(
             binary_directory, directory, replace(server, url=f"{proxy.url}/api")
         ) as cluster,
@@ -222,11 +223,10 @@ def test_glue_commits_are_conditional(binary_directory, stand_in, tmp_path):
     lock, conflicts = threading.Lock(), []
 
     def update_table(request):
-        version_id = server.writer.glue.get_table(DatabaseName="db", Name="t")["Table"]["VersionId"]
-        if json.loads(request.body).get("VersionId", version_id) == version_id:
-            return request.forward()
-        conflicts.append(request)
-        return 400, {}, b'{"__type": "ConcurrentModificationException", "Message": "outdated"}'
+        reply = forward_to_glue(server.writer.glue, request)
+        if reply[2] == GLUE_CONFLICT:
+            conflicts.append(request)
+        return reply
 
     def intercept(request):
         with lock:
@@ -237,7 +237,7 @@ def test_glue_commits_are_conditional(binary_directory, stand_in, tmp_path):
 
     with (
         run_glue(stand_in, tmp_path) as server,
-        run_proxy(stand_in, server.environment["AWS_ENDPOINT_URL_GLUE"]) as proxy,
+        run_proxy(server.environment["AWS_ENDPOINT_URL_GLUE"]) as proxy,
     ):
         proxy.intercept, server.environment["AWS_ENDPOINT_URL_GLUE"] = intercept, proxy.url
         with (

@@ -11,10 +11,10 @@ import pytest
 from psycopg import errors
 from pyiceberg.manifest import ManifestEntryStatus
 
+from shoal_faults.http_proxy import repeat_request, run_proxy
 from support.catalog_servers import run_hadoop
 from support.local_nodes import call_api, submit_query
 from support.writable_clusters import WritableCluster
-from support.write_proxies import repeat_request, run_proxy
 
 METADATA_SUFFIX = ".metadata.json"
 
@@ -25,7 +25,7 @@ def cluster(binary_directory, stand_in, tmp_path_factory):
     directory = tmp_path_factory.mktemp("races")
     with (
         run_hadoop(stand_in, directory) as server,
-        run_proxy(stand_in) as proxy,
+        run_proxy(stand_in.endpoint) as proxy,
         WritableCluster(binary_directory, directory, server) as cluster,
     ):
         cluster.proxy = proxy
@@ -190,7 +190,7 @@ def test_lake_without_conditional_writes_is_refused(cluster, stand_in, table):
     def remove_condition(request):
         del request.headers["If-None-Match"]
 
-    with run_proxy(stand_in) as proxy:
+    with run_proxy(stand_in.endpoint) as proxy:
         proxy.intercept = remove_condition
         cluster.ledger_url = (cluster.directory / "third").as_uri()
         node = cluster.start_node(environment={"AWS_ENDPOINT_URL": proxy.url})

@@ -5,18 +5,18 @@ import shutil
 import signal
 import subprocess
 import time
-from contextlib import suppress
 
 import pyarrow as pa
 import pytest
 import requests
 
 from ledger.test_ledger_retention import age_records
+from shoal_faults.http_proxy import run_proxy
+from shoal_faults.writes.faults import copy_ledger
 from support.catalog_servers import run_hadoop, run_sqlite
 from support.local_nodes import call_api, run_query, submit_query
 from support.nodes import TIMEOUT_SECONDS, get_metric, wait_until
 from support.writable_clusters import WritableCluster
-from support.write_proxies import run_proxy
 
 INSERT = "INSERT INTO db.t VALUES (1)"
 
@@ -25,20 +25,13 @@ INSERT = "INSERT INTO db.t VALUES (1)"
 def cluster(binary_directory, stand_in, tmp_path):
     with (
         run_hadoop(stand_in, tmp_path) as server,
-        run_proxy(stand_in) as proxy,
+        run_proxy(stand_in.endpoint) as proxy,
         WritableCluster(binary_directory, tmp_path, server) as cluster,
     ):
         cluster.proxy, cluster.ledger = proxy, tmp_path / "ledger"
         cluster.lake = stand_in.root / server.url.removeprefix("s3://")
         cluster.proxied = {"AWS_ENDPOINT_URL": proxy.url}
         yield cluster
-
-
-def copy_ledger(source, destination):
-    """It preserves modification times, and skips the objects that are deleted meanwhile."""
-    for _ in range(2):
-        with suppress(shutil.Error):
-            shutil.copytree(source, destination, dirs_exist_ok=True)
 
 
 def kill_nodes(cluster):
@@ -148,7 +141,7 @@ def test_takeover_commits_despite_other_tables_manifests_and_an_expiry(
 ):
     with (
         run_sqlite(stand_in, tmp_path) as server,
-        run_proxy(stand_in) as proxy,
+        run_proxy(stand_in.endpoint) as proxy,
         WritableCluster(binary_directory, tmp_path, server) as cluster,
     ):
         server.writer.create_namespace("db")
@@ -236,7 +229,7 @@ def test_node_with_writes_does_not_start_below_an_empty_mount_point(cluster):
 @pytest.mark.parametrize("writer_classes", ["dashboard,analyst", "dashboard"])
 def test_read_only_nodes_send_no_write_to_the_lake(cluster, stand_in, writer_classes):
     methods = set()
-    with run_proxy(stand_in) as reader_proxy:
+    with run_proxy(stand_in.endpoint) as reader_proxy:
         reader_proxy.intercept = lambda request: methods.add(request.method)
         switch = "--test-switch=force-join-rewrites"
         arguments = [switch, f"--workload-classes={writer_classes}"]

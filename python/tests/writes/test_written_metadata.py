@@ -14,9 +14,9 @@ from psycopg import errors
 from pyiceberg.table.update import RemovePartitionSpecsUpdate
 from pyiceberg_core.manifest import read_manifest_entries
 
+from shoal_faults.http_proxy import run_proxy
 from support.catalog_servers import run_glue, run_hadoop, run_sqlite
 from support.writable_clusters import WritableCluster, run_writable_cluster
-from support.write_proxies import run_proxy
 
 CLEANUP_PROPERTIES = {
     "write.metadata.delete-after-commit.enabled": "true",
@@ -28,7 +28,7 @@ CLEANUP_PROPERTIES = {
 def run_proxied_cluster(run_catalog, binary_directory, store, directory):
     with (
         run_catalog(store, directory) as server,
-        run_proxy(store) as proxy,
+        run_proxy(store.endpoint) as proxy,
         WritableCluster(binary_directory, directory, server) as cluster,
     ):
         server.writer.create_namespace("db")
