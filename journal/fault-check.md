@@ -540,6 +540,33 @@ sixth edits the simulator's own task descriptors.
 | A lost output is ignored | `rows` |
 | Outputs with different fingerprints are mixed | Nothing. With 500,000 rows for 240 s: `rows`, twice |
 
+## The scenario of writes
+
+`python -m shoal_faults.writes` has [the faults](../docs/contributing/fault-suite.md#writes) behind D1, D2, D4 and D8. The bugs were not planted again:
+the release `1ef05d79` has them, so its binaries stand for the planted ones. A cycle has 50 writes. All runs shared three cores.
+
+| Build | Seeds | Writes | Violations |
+|---|---|---|---|
+| `1ef05d79` | 1, 2, 3 | 150 | 79, 84 and 93. Most are counted once for each of the two readers |
+| `d99d3192`, unoptimised | 2, 3, 4 with `--duration 90` | 600 | None |
+| Between `8bbcac77` and `48ceab67`, unoptimised | 5 to 8 with `--duration 100` | 800 | None |
+| The same, six runs at once | 1, as in CI | 300 | None. Each run took about 40 s, and one alone about 30 s |
+
+Each of the three runs of the release reported all of these:
+
+| Bug | Round | Check | In seed 1 |
+|---|---|---|---|
+| D1 | `ledger_copy` | `ledger_copy`, `readable` | The node on the copy wrote to the lake, and committed data files were missing |
+| D2 | `repeated_requests` | `readable`, `replies` | Current manifest lists and metadata files were missing |
+| D8 | `lost_forward_reply` | `failed_write`, `replies` | `42P07` for a table that the statement itself had created |
+| D8 | `reload` | `failed_write` | `42501` for a write that committed |
+| D4 | `none` | `transaction`, `replies` | Rows of a rolled-back transaction of Trino's protocol, and of read-only ones |
+| D3 | The one with a replacement in a transaction | `confirmed_write`, `other_rows` | The replacement emptied its table |
+
+No write of the fixed builds ended with `40003`, so only doctored records exercise `unknown_write`. HTTP and Flight SQL refuse `START TRANSACTION` with `0A000`,
+and Trino's protocol a write in a transaction with `25001`, so only PostgreSQL's protocol commits one. The two planted bugs of K117 were not tried here;
+[the simulator](bugs/d8-keys-and-timeouts.md) catches them.
+
 ## Not covered
 
 - Clock skew, and the expiry of results, on real processes.
