@@ -9,6 +9,6 @@ queries of a 0.7 s panel. An idle cluster then refused that panel for 167 s.
 
 **What failed.** Comparing only with light queries passed its unit test but not the tester's script: while the store pauses, new queries wait in planning.
 
-**Test.** `panel_is_not_refused_after_a_pause` fails without the comparison.
+**Test.** `panel_is_not_refused_after_a_pause` fails without the comparison. [A later admission](l1-refusals-after-a-pause.md) replaced the comparison, and keeps the test.
 
 **Cost.** Below about 200 dashboard queries a minute, the late queries of a heavy panel can exceed 1% again.

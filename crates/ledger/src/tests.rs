@@ -13,6 +13,7 @@ use shoal_core::{Error, ErrorKind, NodeId, Priority, QueryId, Result, WorkloadCl
 
 mod leases;
 mod wall_clock;
+mod write_steps;
 
 use crate::codec::encode_record;
 use crate::*;

@@ -19,6 +19,8 @@ pub(crate) struct Context {
     /// The time of the event that is being handled.
     pub(crate) now: Instant,
     pub(crate) started_at: Instant,
+    /// The total duration of this process's pauses.
+    pub(crate) paused_time: Duration,
     pub(crate) peers: Peers,
     pub(crate) liveness: Liveness,
     pub(crate) options: SchedulerOptions,
@@ -43,6 +45,7 @@ impl Context {
             node_id: peers.get_local().id,
             now,
             started_at: now,
+            paused_time: Duration::ZERO,
             peers,
             liveness: Liveness::default(),
             options,

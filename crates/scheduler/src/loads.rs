@@ -121,6 +121,14 @@ impl Loads {
         shares.fold(self.local_busy_share, f32::max).into()
     }
 
+    /// Returns the mean of [`Self::local_busy_share`]. A node that has sent nothing counts like this one.
+    pub(crate) fn compute_mean_busy_share(&self, group: &[Peer]) -> f64 {
+        let get_share = |peer: &Peer| {
+            self.loads.get(&peer.id).map_or(self.local_busy_share, |it| it.0.busy_share)
+        };
+        f64::from(group.iter().map(get_share).sum::<f32>()) / group.len().max(1) as f64
+    }
+
     /// Returns the median of [`Self::local_wait_seconds`], so that a few stuck nodes cause no refusals.
     pub(crate) fn compute_median_wait(&self, now: Instant, local: NodeId, group: &[Peer]) -> f64 {
         let get_wait = |peer: &Peer| match self.loads.get(&peer.id) {

@@ -326,7 +326,7 @@ impl Scheduler {
 
     fn advance_clock(&mut self, now: Instant) {
         let context = &mut self.context;
-        context.now = now;
+        let previous_time = std::mem::replace(&mut context.now, now);
         context.peers.expire_suspicions(now);
         self.worker.advance_attempts(context);
         context.liveness.record_timer_delay(now, now - self.next_timeout.unwrap_or(now));
@@ -337,6 +337,10 @@ impl Scheduler {
                 .for_each(|driver| driver.handle_local_pause(context, now - due));
             self.watchers.values_mut().for_each(|watcher| watcher.handle_local_pause(context));
             self.prober.handle_local_pause();
+            // Several calls may precede the next change of `next_timeout`.
+            let duration = now - due.max(previous_time);
+            context.paused_time += duration;
+            self.worker.handle_local_pause(duration);
         }
     }
 

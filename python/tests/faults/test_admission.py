@@ -1,5 +1,8 @@
 """Dashboard queries whose cost no estimate foresees. The simulator covers their latency."""
 
+import os
+import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from support.local_nodes import LocalNodes, call_api
@@ -36,3 +39,24 @@ def test_burst_that_proves_heavy_is_refused_without_a_record(binary_directory, t
         assert get_metric(node, ACCEPT_METRIC) == earlier_accept_count + len(accepted_ids)
         states = {call_api(node, f"/v1/queries/{it}").json()["state"] for it in accepted_ids}
         assert states <= {"running"}
+
+
+def test_queries_on_probation_are_not_refused_after_a_pause_of_their_node(
+    binary_directory, tmp_path
+):
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        nodes.write_table("db.t", {"id": range(10)}, file_count=4)
+        node = nodes.start_node("--threads=1", "--dashboard-latency-objective=8s")
+
+        def submit_panel(row_count: int) -> int:
+            sql = PANEL_QUERY.format(row_count)
+            return call_api(node, "/v1/queries", sql=sql, settings=SETTINGS).status_code
+
+        assert {submit_panel(count) for count in range(10**6, 10**6 + 60)} == {202}
+        with ThreadPoolExecutor(8) as pool:
+            statuses = pool.map(submit_panel, range(3 * 10**7, 3 * 10**7 + 8))
+            time.sleep(0.3)
+            os.kill(node["pid"], signal.SIGSTOP)
+            time.sleep(8)
+            os.kill(node["pid"], signal.SIGCONT)
+            assert list(statuses) == [202] * 8

@@ -30,7 +30,7 @@ const UNCONTENDED_PROBATION: Duration = Duration::from_secs(1);
 const MAX_PROBATION: Duration = Duration::from_secs(3);
 /// Unless a node is this busy, or the next delay shows congested links, a late query waits for the store
 /// or for a fault. Its refusal would relieve nothing.
-const SATURATED_BUSY_SHARE: f64 = 0.8;
+pub(super) const SATURATED_BUSY_SHARE: f64 = 0.8;
 const SATURATED_CONGESTION_DELAY: Duration = Duration::from_millis(200);
 
 /// What the driver has measured of a query. Times are those for which it occupies all of its group.
@@ -56,6 +56,8 @@ pub(crate) struct Probation {
     started_at: Instant,
     /// The time in planning and in the wait for admission.
     initial_age: Duration,
+    /// [`Context::paused_time`] at the start.
+    earlier_paused_time: Duration,
     /// [`QueryQueue::arrival_count`] before the queries that were unfinished at the start, and this one.
     earlier_count: u64,
 }
@@ -74,6 +76,7 @@ impl Probation {
             started_at: context.now,
             initial_age: planning_time.min(objective.mul_f64(MAX_PLANNING_SHARE))
                 + wait_time.unwrap_or_default(),
+            earlier_paused_time: context.paused_time,
             earlier_count: queue.arrival_count - queue.count_queries() as u64 + 1,
         }
     }
@@ -95,7 +98,9 @@ impl Probation {
         }
 
         let objective_seconds = context.options.dashboard_latency_objective.as_secs_f64();
-        let age_seconds = (self.initial_age + run_time).as_secs_f64();
+        // A pause of this process is no evidence of load.
+        let paused_time = context.paused_time - self.earlier_paused_time;
+        let age_seconds = (self.initial_age + run_time.saturating_sub(paused_time)).as_secs_f64();
         let slack_seconds = DEADLINE_SHARE * objective_seconds - age_seconds;
         let Usage { used_seconds, remaining_seconds, is_waiting } = usage;
         let is_heavy = queue.is_heavy(used_seconds + remaining_seconds);

@@ -9,7 +9,7 @@ use shoal_core::{Error, ErrorKind, NodeId, Priority, QueryId, Result, UserKey, W
 
 use super::demand::{DecayingSum, Demand};
 use super::late_budget::{LateBudget, LateQuery};
-use super::probation::{DEADLINE_SHARE, report_late_query};
+use super::probation::{DEADLINE_SHARE, SATURATED_BUSY_SHARE, report_late_query};
 use super::waiting::WaitingQueries;
 use crate::context::Context;
 use crate::costs::{Work, compute_yield_seconds};
@@ -71,6 +71,10 @@ pub(crate) struct QueryQueue {
     refused_at: Option<Instant>,
     /// When a query last had to wait, or was nearly late.
     congested_at: Option<Instant>,
+    /// When the first query of the current congestion had to wait.
+    full_since: Option<Instant>,
+    /// When a query last finished.
+    finished_at: Instant,
 }
 
 struct Entry {
@@ -81,6 +85,8 @@ struct Entry {
     /// The estimate, as of the last query of its shape that finished.
     cpu_seconds: f64,
     served_seconds: f64,
+    /// The longest period since its arrival in which no query finished.
+    stall_time: Duration,
 }
 
 impl Entry {
@@ -153,6 +159,8 @@ impl QueryQueue {
             competing_share: 0.0,
             refused_at: None,
             congested_at: None,
+            full_since: None,
+            finished_at: context.now,
         }
     }
 
@@ -176,6 +184,7 @@ impl QueryQueue {
             heard_at: now,
             cpu_seconds: context.costs.estimate_query_seconds(label.work),
             served_seconds: 0.0,
+            stall_time: Duration::ZERO,
         };
         self.entries.insert(id, entry);
         self.arrival_count += 1;
@@ -227,8 +236,18 @@ impl QueryQueue {
         self.entries.retain(|_, entry| entry.driver != driver);
     }
 
+    /// Excludes a pause of this process from the ages of the queries.
+    pub(crate) fn handle_local_pause(&mut self, duration: Duration) {
+        self.entries.values_mut().for_each(|entry| entry.arrived_at += duration);
+        self.waiting.handle_local_pause(duration);
+    }
+
     pub(crate) fn finish_query(&mut self, context: &Context, id: QueryId) {
         let now = context.now;
+        let previous_end = std::mem::replace(&mut self.finished_at, now);
+        for entry in self.entries.values_mut() {
+            entry.stall_time = entry.stall_time.max(now - previous_end.max(entry.arrived_at));
+        }
         let Some(entry) = self.entries.remove(&id) else { return };
         for other in self.entries.values_mut() {
             if other.label.work.shape == entry.label.work.shape {
@@ -240,7 +259,11 @@ impl QueryQueue {
             if latency_seconds > self.max_latency_seconds {
                 self.congested_at = Some(now);
             }
-            if latency_seconds > self.objective_seconds {
+            // A stall of the store or of a peer is not charged, unless the query's cost can explain it.
+            let is_oversized =
+                CONTENTION_FACTOR * entry.estimate_total_seconds() > self.objective_seconds;
+            let stall_seconds = if is_oversized { 0.0 } else { entry.stall_time.as_secs_f64() };
+            if latency_seconds - stall_seconds > self.objective_seconds {
                 self.late_budget.record_late_query();
             }
         }
@@ -387,9 +410,9 @@ impl QueryQueue {
             WorkloadClass::Dashboard if is_refusable => {
                 self.estimate_dashboard_wait(context, own_seconds)
             }
-            WorkloadClass::Dashboard => self
-                .estimate_dashboard_wait(context, own_seconds)
-                .max(self.predict_dashboard_wait(now, own_seconds)),
+            WorkloadClass::Dashboard => self.estimate_dashboard_wait(context, own_seconds).max(
+                self.predict_dashboard_wait(now, own_seconds) / self.compute_idle_factor(context),
+            ),
             WorkloadClass::Analyst => {
                 self.check_analyst_count(user, free_count)?;
                 self.predict_analyst_latency(context, own_seconds)
@@ -406,6 +429,9 @@ impl QueryQueue {
                 || is_tolerable && self.is_below_fair_share(user)
             {
                 return Ok(true);
+            }
+            if !self.is_congested(now) || self.full_since.is_none() {
+                self.full_since = Some(now);
             }
             self.congested_at = Some(now);
             if self.class == WorkloadClass::Dashboard
@@ -479,6 +505,21 @@ impl QueryQueue {
                 true => CONTENTION_FACTOR * own_seconds + self.compute_own_yield(own_seconds),
                 false => own_seconds.min(backlog_seconds),
             }
+    }
+
+    /// Returns the divisor of the predicted wait while the group has idle threads. The unfinished queries
+    /// are then stalled, which a refusal would not relieve. The busy share lags behind a burst, so it
+    /// applies only once the queue has been full for [`OCCUPANCY_TIME_CONSTANT`].
+    fn compute_idle_factor(&self, context: &Context) -> f64 {
+        let is_measured = self.is_congested(context.now)
+            && self.full_since.is_some_and(|it| context.now > it + OCCUPANCY_TIME_CONSTANT);
+        if !is_measured {
+            return 1.0;
+        }
+        let group = context.peers.get_eligible(context.peers.get_local_group(self.class));
+        (SATURATED_BUSY_SHARE / context.loads.compute_mean_busy_share(group))
+            .clamp(1.0, 2.0)
+            .powi(2)
     }
 
     fn predict_analyst_latency(&self, context: &Context, own_seconds: f64) -> f64 {

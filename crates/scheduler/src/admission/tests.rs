@@ -38,15 +38,20 @@ impl TestNode {
         let user = Membership::default().derive_user_key(user);
         let request = AdmissionRequest { class, user };
         let work = Work { input_bytes: millis, ..Work::default() };
-        let yield_seconds = compute_yield_seconds(millis as f64 / 1e3) as f32;
-        let label = QueryLabel { work, yield_seconds, ..create_label(class, 0, user.id) };
         let earlier_count = self.admitted.len();
         while self.is_admitted(&request, work) {
-            let id = QueryId(self.admitted.len() as u128);
-            self.queues[class as usize].add_query(&self.context, id, label, self.context.node_id);
-            self.admitted.push(id);
+            self.add_query(class, user.id, millis);
         }
         self.admitted.len() - earlier_count
+    }
+
+    fn add_query(&mut self, class: WorkloadClass, user_id: u64, millis: u64) {
+        let work = Work { input_bytes: millis, ..Work::default() };
+        let yield_seconds = compute_yield_seconds(millis as f64 / 1e3) as f32;
+        let label = QueryLabel { work, yield_seconds, ..create_label(class, 0, user_id) };
+        let id = QueryId(self.admitted.len() as u128);
+        self.queues[class as usize].add_query(&self.context, id, label, self.context.node_id);
+        self.admitted.push(id);
     }
 
     /// A query that does not fit at once is refused as after its wait.
@@ -76,7 +81,9 @@ impl TestNode {
 
     fn review_after(&mut self, probation: Probation, millis: u64, usage: Usage) -> &str {
         self.context.now += Duration::from_millis(millis);
-        let label = create_label(Dashboard, 1, 0);
+        let measured_seconds = (usage.used_seconds + usage.remaining_seconds) as f32;
+        let label = QueryLabel { measured_seconds, ..create_label(Dashboard, 1, 0) };
+        self.queues[0].add_query(&self.context, QueryId(0), label, self.context.node_id);
         match probation.review_query(&mut self.context, &mut self.queues[0], &label, usage) {
             Verdict::Continue => "continue",
             Verdict::Accept => "accept",
@@ -206,6 +213,71 @@ fn panel_that_cannot_meet_the_objective_is_accepted_once_in_250_queries() {
         is_accepted
     });
     assert_eq!(verdicts, [true, false, false, true, false]);
+}
+
+#[test]
+fn panel_is_not_refused_after_a_pause() {
+    // In a pause of the store, new light queries wait in planning, where no queue sees them.
+    for (has_light_queries, is_light_first) in [(false, false), (true, false), (true, true)] {
+        for is_refusable in [false, true] {
+            let mut node = TestNode { is_refusable, ..TestNode::new() };
+            node.fill_dashboard_queue(5);
+            node.finish_dashboards_after(1);
+            node.context.now += Duration::from_secs(7);
+            (0..3).for_each(|_| node.add_query(Dashboard, 0, 700));
+            assert!(!has_light_queries || node.fill_dashboard_queue(10) > 0);
+            if is_light_first {
+                node.admitted.reverse();
+            }
+            node.finish_dashboards_after(4);
+            let request = AdmissionRequest { class: Dashboard, user: UserKey::default() };
+            assert!(node.is_admitted(&request, Work { input_bytes: 700, ..Work::default() }));
+
+            // These panels need the whole budget of late queries.
+            node.context.now += Duration::from_secs(2);
+            assert!(node.queues[0].is_shared(node.context.now));
+            if is_refusable {
+                let probation = node.start_probation(20);
+                assert_eq!(node.review_after(probation, 100, ENDLESS), "accept");
+            } else {
+                assert_eq!(node.fill_dashboard_queue(1500), 1);
+            }
+        }
+    }
+}
+
+#[test]
+fn stalled_queries_cause_no_refusal_while_the_threads_are_idle() {
+    let counts = [1.0, 0.5].map(|busy_share| {
+        let mut node = TestNode { is_refusable: false, ..TestNode::new() };
+        node.fill_dashboard_queue(20);
+        node.context.now += Duration::from_secs(1);
+        node.context.loads.local_busy_share = busy_share;
+        node.fill_dashboard_queue(20)
+    });
+    assert!(counts[0] == 0 && counts[1] > 30, "{counts:?}");
+}
+
+/// A known bug: a shape that has long been refused gets no precedence.
+#[test]
+#[should_panic(expected = "the heavy shape is starved")]
+fn heavy_shape_gets_a_turn_in_a_queue_that_light_ones_keep_full() {
+    let mut node = TestNode::new();
+    let work = Work { shape: 1, input_bytes: 400, ..Work::default() };
+    let report = CostReport { query: (work, Duration::from_millis(400)), ..Default::default() };
+    (0..100).for_each(|_| node.context.costs.record_report(&report));
+    node.fill_dashboard_queue(20);
+    let TestNode { context, queues, .. } = &mut node;
+    queues[0].finish_query(context, QueryId(0));
+
+    let request = AdmissionRequest { class: Dashboard, user: UserKey::default() };
+    assert!(node.is_admitted(&request, work), "the heavy shape is starved");
+    let TestNode { context, queues, .. } = &mut node;
+    let label = QueryLabel { work, ..create_label(request.class, 0, 0) };
+    queues[0].add_query(context, QueryId(0), label, context.node_id);
+    queues[0].finish_query(context, QueryId(0));
+    node.fill_dashboard_queue(20);
+    assert!(!node.is_admitted(&request, work));
 }
 
 #[test]

@@ -345,6 +345,12 @@ impl Worker {
         }
     }
 
+    /// Excludes a pause of this process from the waits that admission measures.
+    pub(crate) fn handle_local_pause(&mut self, duration: Duration) {
+        self.offers.values_mut().for_each(|open| open.opened_at += duration);
+        self.queues[WorkloadClass::Dashboard as usize].handle_local_pause(duration);
+    }
+
     /// Stops the work of a lost driver. Finished outputs stay for its successor.
     pub(crate) fn handle_node_lost(&mut self, context: &mut Context, node_id: NodeId) {
         self.offers.retain(|key, _| key.driver != node_id);
