@@ -12,7 +12,7 @@ holds for the views of `1ef05d79` and for Trino's in a metastore.
 
 Storing rewritten SQL would have served other engines too, but cannot express field IDs, and changes what `pg_views` shows. `default-namespace` is now the schema of the first unqualified name.
 
-**Leads.** A `char(n)` column was refused at each read, a `numeric` from 1e18 overflowed, and `timestamptz` literals followed the reader's zone. All are fixed.
+**Leads.** A `char(n)` column was refused at each read, a `numeric` from 1e18 overflowed, and `timestamptz` literals followed the reader's zone. All are fixed, except that a `char(n)` column has the limits of a cast to that type.
 
 **Not changed.** Listings of columns show the declared types. A view of `1ef05d79` has no binding, and is resolved as before.
 

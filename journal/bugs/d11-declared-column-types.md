@@ -5,13 +5,20 @@
 **Cause.** A column kept only its Arrow type.
 
 **Fix.** A `ColumnRule` is in the field's metadata of a temporary table, and in the property `shoal.column-rules` of an Iceberg table. Each assignment applies it.
-A `char(n)` value is stored without padding. It is padded in results, whole rows and pattern matches, and in `concat`, `format`, `octet_length` and JSON, and a compared literal loses its trailing spaces.
+For `char(n)` it only checks the length.
 Trino 434 widens `timestamp(0)` to `timestamp(6)` and does not round, so its dialect records no rule.
 
 **Tried.** Giving such a column the type of a cast to `char(n)`. That type is refused in subqueries, `coalesce` and `UNION`, which would break queries that work today.
 
+**Tried and undone.** Values were stored without trailing spaces, padded on reads, and compared with trimmed literals. A tester (a model) found worse bugs than the one that this fixed:
+
+- A value that was read no longer matched its row as a `varchar` or through a view, so `DELETE … WHERE code <> $1::varchar` deleted that row.
+- The padding cut longer values: those of other writers, of snapshots before a replacement, and of masks.
+
+The trimming went too, because without the read side a value written as `'a '` would not equal `'a '`. A view's cast to `char(n)` used the same code. It now has the cast's own type, which is refused wherever padding could matter.
+
 **Cost.** Tables of `1ef05d79` have no rules, and other engines ignore them. A too long value is `22000`, where PostgreSQL has `22001`.
 
-**Open.** A `char(n)` column loses its padding beside a value of another type in `CASE`, `coalesce`, `UNION` or `USING`, in aggregates, window functions, `ROW(…)` and arrays, and in a copy by `CREATE TABLE … AS`. That needs `char` as a type of its own.
+**Open.** A `char(n)` column acts as `text`, as in `1ef05d79`. The fix needs `char` as a type of its own in every comparison, view and dialect.
 
-**Tests.** `test_column_keeps_its_precision_and_length` and the two after it in `python/tests/writes/test_assignments.py`.
+**Tests.** `test_column_keeps_its_precision_and_length` and the four after it in `python/tests/writes/test_assignments.py`.

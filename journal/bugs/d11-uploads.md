@@ -9,7 +9,7 @@
 | `""` for a number or a date | NULL | A deliberate leniency | PostgreSQL's error, which names `FORCE_NULL` |
 | A header with the columns in another order | Reordered | The same | An error that gives the column list |
 | Binary `jsonb` | The version byte was stored | The column is text | The table records the declared type, and the byte is dropped. In any other text column, a document with that byte is an error |
-| Nanoseconds in an ingest | Truncated | Arrow's cast | Rounded, ties to even, also in nested values |
+| Nanoseconds in an ingest | Truncated | Arrow's cast | Rounded, ties to even, also in nested values. A time is not rounded up to 24:00, a regression that a tester (a model) found |
 | A column of Arrow's null type | "its value is of type text" | It is saved as text | It is selected as `NULL` |
 | A table is created or dropped during a `create_append` | An error after the whole upload | The statement was chosen before it | It is chosen after it, and again after such a conflict |
 | ADBC's `INT8 ARRAY` | `0A000` | Only `[]` was known | Accepted |

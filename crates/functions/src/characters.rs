@@ -64,19 +64,17 @@ pub const TRUNCATE: Kernel = Kernel::new("pg.truncate_text", |arguments| {
     let prefixes = texts.iter().map(|text| text.map(|text| &text[..find_end(text)]));
     Ok(Arc::new(prefixes.collect::<StringViewArray>()))
 });
-/// `(text, literal length, literal column name) -> text`: the value that a `char(length)` column stores.
-pub const STORE_CHAR: Kernel = Kernel::new("pg.store_char", |arguments| {
+/// `(text, literal length, literal column name) -> text`: fails if the text, without its trailing spaces, is
+/// longer than `length`.
+pub const CHECK_LENGTH: Kernel = Kernel::new("pg.check_length", |arguments| {
     let length = arguments.get_literal(1).parse().unwrap_or(usize::MAX);
-    format_each(&arguments.get_texts(0)?, |output, text| {
-        let text = text.trim_end_matches(' ');
-        if text.chars().nth(length).is_some() {
-            let name = arguments.get_literal(2);
-            let message = format!("a value is too long for column {name:?} of type char({length})");
-            return Err(wrap_error(ErrorKind::InvalidData, message));
-        }
-        output.push_str(text);
-        Ok(())
-    })
+    let texts = arguments.get_texts(0)?;
+    if texts.iter().flatten().any(|it| it.trim_end_matches(' ').chars().nth(length).is_some()) {
+        let name = arguments.get_literal(2);
+        let message = format!("a value is too long for column {name:?} of type char({length})");
+        return Err(wrap_error(ErrorKind::InvalidData, message));
+    }
+    Ok(Arc::new(texts))
 });
 /// `(text, literal byte count) -> text`: the cast to `name`, which keeps whole characters.
 pub const TRUNCATE_BYTES: Kernel = Kernel::new("pg.truncate_bytes", |arguments| {

@@ -38,7 +38,7 @@ const KERNELS: &[Kernel] = &[
     characters::LOWERCASE,
     characters::MAP_CASE,
     characters::SPLIT,
-    characters::STORE_CHAR,
+    characters::CHECK_LENGTH,
     characters::TRUNCATE,
     characters::TRUNCATE_BYTES,
     collections::BUILD_MAP,

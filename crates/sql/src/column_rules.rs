@@ -23,12 +23,10 @@ pub(crate) const COLUMN_RULE_KEY: &str = "shoal.column_rule";
 pub enum ColumnRule {
     /// `time(p)` or `timestamp(p)`.
     TimePrecision(u64),
-    /// `char(n)`. A value is stored without its padding.
+    /// `char(n)`. Only the length of a written value is checked, and the column is read as text.
     CharLength(u64),
-    /// Declared as `numeric` without a precision. A value that the stored scale would change is an error.
-    ExactNumeric,
-    /// A computed `numeric`, which is rounded as it is for an Arrow client.
-    RoundedNumeric,
+    /// `numeric` without a precision, declared or computed. Its stored scale was not the user's choice.
+    UnconstrainedNumeric,
     /// Whether an expression in a new table's select list fixes the scale of a `numeric`, as a cast to
     /// `numeric(p, s)` does. No column stores this rule.
     FixedScale(bool),
@@ -61,7 +59,7 @@ impl ColumnRule {
             Self::CharLength(_) | Self::Jsonb => {
                 kind == Kind::Text && !field.data_type().is_nested()
             }
-            Self::ExactNumeric | Self::RoundedNumeric => kind.is_numeric(),
+            Self::UnconstrainedNumeric => kind.is_numeric(),
         };
         if is_applicable {
             let text = serde_json::to_string(&self).expect("a rule has no map");
@@ -83,7 +81,7 @@ impl ColumnRule {
 
     /// Returns whether the rule is for a `numeric` without a precision.
     pub fn is_numeric(self) -> bool {
-        matches!(self, Self::ExactNumeric | Self::RoundedNumeric)
+        self == Self::UnconstrainedNumeric
     }
 
     /// Returns `field` with the type that a written value must have. A `numeric` is not yet rounded.
@@ -120,7 +118,7 @@ impl ColumnRule {
             })),
             Name::Numeric(digits) | Name::Decimal(digits) | Name::Dec(digits) => {
                 Some(if *digits == ExactNumberInfo::None {
-                    Self::ExactNumeric
+                    Self::UnconstrainedNumeric
                 } else {
                     Self::FixedScale(true)
                 })
@@ -135,12 +133,6 @@ impl ColumnRule {
 /// column definition is a cast of NULL in it.
 pub(crate) fn list_column_rules(tree: &ast::Query) -> Vec<Option<ColumnRule>> {
     let SetExpr::Select(select) = &*tree.body else { return Vec::new() };
-    let exprs = select.projection.iter().map_while(|item| match item {
-        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
-            crate::parse::get_expanded_row(expr).is_none().then_some(expr)
-        }
-        _ => None,
-    });
     let find_rule = |mut expr: &ast::Expr| {
         while let ast::Expr::Nested(inner) = expr {
             expr = inner;
@@ -156,5 +148,15 @@ pub(crate) fn list_column_rules(tree: &ast::Query) -> Vec<Option<ColumnRule>> {
         };
         rule.or(Some(ColumnRule::FixedScale(false)))
     };
-    exprs.map(find_rule).collect()
+    list_leading_exprs(select).map(find_rule).collect()
+}
+
+/// Returns the expressions of the select list before its first wildcard, whose column count is unknown.
+pub(crate) fn list_leading_exprs(select: &ast::Select) -> impl Iterator<Item = &ast::Expr> {
+    select.projection.iter().map_while(|item| match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
+            crate::parse::get_expanded_row(expr).is_none().then_some(expr)
+        }
+        _ => None,
+    })
 }

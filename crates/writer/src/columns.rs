@@ -16,6 +16,7 @@ use shoal_sql::{
 
 use crate::row_changes::LEADING_COLUMN_COUNT;
 use crate::schemas::{conform_array, parse_fields};
+use crate::temporary::has_fixed_scale;
 use crate::{create_unsupported_error, report_encoding_error};
 
 /// Returns the columns of `layout` as a statement in `dialect` supplies them. `properties` are their table's.
@@ -39,8 +40,13 @@ pub(crate) fn format_column_rules(
 ) -> Option<String> {
     let rules = columns.iter().enumerate().filter_map(|(index, column)| {
         let declared = definition.column_rules.get(index).copied().flatten();
+        let is_computed = match column.data_type() {
+            _ if declared == Some(ColumnRule::FixedScale(true)) => false,
+            DataType::Decimal128(..) => !has_fixed_scale(column, declared),
+            other => *other == NUMERIC,
+        };
         let declared = declared.filter(|it| !matches!(it, ColumnRule::FixedScale(_)));
-        let computed = (*column.data_type() == NUMERIC).then_some(ColumnRule::RoundedNumeric);
+        let computed = is_computed.then_some(ColumnRule::UnconstrainedNumeric);
         Some((schema["fields"][index]["id"].to_string(), json!(declared.or(computed)?)))
     });
     Some(Map::from_iter(rules)).filter(|it| !it.is_empty()).map(|it| Value::from(it).to_string())

@@ -214,7 +214,15 @@ pub(crate) fn conform_array(array: &ArrayRef, field: &Field) -> Result<ArrayRef>
                     .map_err(report_null)?,
             )
         }
-        (&NUMERIC, target) => export_values(array, target).map_err(convert_error)?,
+        (&NUMERIC, target) => export_values(array, target).map_err(|_| {
+            let message = format!(
+                "a numeric value is too large for column {:?} of type {}, or too small to keep nine \
+                 significant digits there; round the value, or create the column as numeric(p, s)",
+                field.name(),
+                name_primitive_type(field).unwrap_or_default()
+            );
+            Error::new(ErrorKind::NumericOverflow, message)
+        })?,
         (_, target) => {
             let strict = CastOptions { safe: false, ..CastOptions::default() };
             cast_with_options(array, target, &strict).map_err(|it| convert_error(it.into()))?

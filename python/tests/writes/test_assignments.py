@@ -79,11 +79,9 @@ def test_column_keeps_its_precision_and_length(connection, is_temporary):
     connection.execute(f"INSERT INTO {name} VALUES (%s, %s, %s, %s, %s)", values)
     with connection.transaction(), connection.cursor().copy(f"COPY {name} FROM STDIN") as upload:
         upload.write_row(values)
-    sql = f"SELECT concat_ws('|', a, b, c, d[1], e, length(e)), e FROM {name}"
-    text = "2024-02-01 00:00:00|2024-01-31 10:00:00.123+00|10:00:01|2024-01-01 00:00:01|ab  |2"
-    conditions = "e = 'ab' AND e IN ('ab  ', 'x') AND e LIKE 'ab__' AND e || '.' = 'ab.'"
-    assert fetch_rows(connection, f"{sql} WHERE {conditions}") == [(text, "ab  ")] * 2
-    assert fetch_rows(connection, f"SELECT to_json(t) ->> 'e' FROM {name} t") == [("ab  ",)] * 2
+    sql = f"SELECT concat_ws('|', a, b, c, d[1]) FROM {name} WHERE e = 'ab '"
+    text = "2024-02-01 00:00:00|2024-01-31 10:00:00.123+00|10:00:01|2024-01-01 00:00:01"
+    assert fetch_rows(connection, sql) == [(text,)] * 2
     with pytest.raises(errors.DataError, match="too long"):
         connection.execute(f"INSERT INTO {name} (e) VALUES ('abcde')")
 
@@ -100,10 +98,49 @@ def test_replaced_table_has_the_precision_of_its_new_definition(connection):
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/d11-declared-column-types.md")
-def test_char_column_keeps_its_padding_in_a_conditional_and_an_aggregate(connection):
-    connection.execute("CREATE TEMP TABLE padded (c char(2)); INSERT INTO padded VALUES ('a')")
-    sql = "SELECT coalesce(c, 'x'), max(c) OVER () FROM padded"
-    assert fetch_rows(connection, sql) == [("a ", "a ")]
+@pytest.mark.parametrize(
+    ("expression", "expected"),
+    [
+        ("c", "a  "),
+        ("c = 'a' AND c IN ('a  ', 'x')", True),
+        ("c LIKE 'a__'", True),
+        ("length(c)", 1),
+        ("c || '.'", "a."),
+        ("concat(c, '.')", "a  ."),
+        ("to_json(padded) ->> 'c'", "a  "),
+        ("coalesce(c, 'x')", "a  "),
+        ("max(c) OVER ()", "a  "),
+    ],
+)
+def test_char_column_is_padded(connection, expression, expected):
+    connection.execute("CREATE TEMP TABLE padded (c char(3)); INSERT INTO padded VALUES ('a ')")
+    assert fetch_rows(connection, f"SELECT {expression} FROM padded") == [(expected,)]
+
+
+@pytest.mark.parametrize("schema", ["db", "pg_temp"])
+def test_char_value_matches_its_row(connection, schema):
+    name = create_name().replace("db", schema)
+    connection.execute(f"CREATE TABLE {name} (id int, c char(3))")
+    connection.execute(f"CREATE VIEW {name}_view AS TABLE {name}")
+    for row in enumerate(["a", "b ", "c    "]):
+        connection.execute(f"INSERT INTO {name} VALUES (%s, %s)", row)
+        [(read_value,)] = fetch_rows(connection, f"SELECT c FROM {name} WHERE id = {row[0]}")
+        for value in (row[1], read_value):
+            for source in (f"{name} WHERE c = %s::varchar", f"{name}_view WHERE c = %s"):
+                assert connection.execute(f"SELECT id FROM {source}", [value]).fetchall() == [
+                    row[:1]
+                ]
+
+
+def test_char_length_does_not_cut_stored_values(cluster, connection):
+    name = create_name()
+    connection.execute(f"CREATE TABLE {name} AS SELECT 'abcdef' AS c")
+    snapshot_id = cluster.load_table(name).current_snapshot().snapshot_id
+    connection.execute(f"CREATE OR REPLACE TABLE {name} (c char(3))")
+    cluster.load_table(name).append(pa.table({"c": ["uvwxyz"]}))
+    connection.execute(f"UPDATE {name} SET c = 'a' WHERE c LIKE '%w'")
+    sql = f"SELECT c FROM {name} UNION ALL SELECT c FROM {name} FOR VERSION AS OF {snapshot_id}"
+    assert sorted(fetch_rows(connection, sql)) == [("abcdef",), ("uvwxyz",)]
 
 
 def test_numeric_without_precision_is_not_rounded(connection):
@@ -112,10 +149,14 @@ def test_numeric_without_precision_is_not_rounded(connection):
     connection.execute(f"INSERT INTO {name} VALUES (1 / 3.0, '{{2.5}}'), (1.5{'0' * 30}, NULL)")
     for sql in [
         f"INSERT INTO {name} VALUES ({long_number})",
+        f"INSERT INTO {name} VALUES (1 / 30000.0), ('-{long_number}'::numeric)",
+        f"INSERT INTO {name} SELECT {long_number}",
         f"UPDATE {name} SET list = ARRAY[{long_number}]",
     ]:
         with pytest.raises(errors.NumericValueOutOfRange, match="20 decimal places"):
             connection.execute(sql)
+    with pytest.raises(errors.NumericValueOutOfRange, match="20 decimal places"):
+        connection.execute(f"UPDATE {name} SET v = %s", [Decimal(long_number)])
     with (
         pytest.raises(errors.NumericValueOutOfRange, match="20 decimal places"),
         connection.cursor().copy(f"COPY {name} (v) FROM STDIN") as upload,
@@ -133,6 +174,60 @@ def test_computed_numeric_column_has_one_scale_inside_and_outside_a_transaction(
         name = create_name()
         connection.execute(pattern.format(f"CREATE TABLE {name} AS {query}"))
         assert str(fetch_rows(connection, f"TABLE {name}")) == str(fetch_rows(connection, query))
+
+
+def test_numeric_column_accepts_arithmetic(connection):
+    name = create_name()
+    connection.execute(f"CREATE TABLE {name} (v numeric); INSERT INTO {name} VALUES (100)")
+    for sql in [
+        f"UPDATE {name} SET v = v / 1.19",
+        f"UPDATE {name} SET v = v * 1.07",
+        f"MERGE INTO {name} USING (SELECT v * 1.07 AS w FROM {name}) s ON true"
+        " WHEN MATCHED THEN UPDATE SET v = w",
+        f"BEGIN; INSERT INTO {name} SELECT v * 0.1 FROM {name}; COMMIT",
+        f"INSERT INTO {name} VALUES (1), (1 / 30000.0)",
+    ]:
+        connection.execute(sql)
+    expected = ["0.00003333333333333333", "1", "9.62100840336134453782", "96.21008403361344537815"]
+    assert fetch_rows(connection, f"TABLE {name} ORDER BY 1") == [(Decimal(it),) for it in expected]
+    with pytest.raises(errors.NumericValueOutOfRange, match=r'"v".*nine significant digits'):
+        connection.execute(f"INSERT INTO {name} SELECT * FROM (VALUES (1.2345e-20)) s")
+
+
+@pytest.mark.parametrize("pattern", ["{}", "BEGIN; {}; COMMIT"])
+@pytest.mark.parametrize("expression", ["sum(n)", "round(sum(n) / 1.0)"])
+def test_computed_column_refuses_a_value_that_it_would_round(connection, pattern, expression):
+    name, source = create_name(), f"(VALUES ({10**18}::bigint)) s (n)"
+    sql = (
+        f"CREATE TABLE {name} AS SELECT {expression} AS v, 1::numeric(9, 2) AS fixed FROM {source}"
+    )
+    connection.execute(pattern.format(sql))
+    for rows in ["VALUES (12.345)", "SELECT 1234567890.5", "SELECT * FROM (VALUES (12.345)) s"]:
+        with pytest.raises(errors.NumericValueOutOfRange, match='column "v"'):
+            connection.execute(f"INSERT INTO {name} {rows}")
+    connection.execute(f"INSERT INTO {name} VALUES (200.0, 12.345)")
+    connection.execute(f"UPDATE {name} SET v = v * 1.07 WHERE v = 200")
+    rows = fetch_rows(connection, f"SELECT v::text, fixed::text FROM {name} t ORDER BY t.v")
+    assert rows == [("214", "12.35"), (str(10**18), "1.00")]
+
+
+def test_copied_and_ingested_decimals_keep_their_fixed_scale(cluster, connection):
+    name, rows = create_name(), pa.table({"v": pa.array([Decimal(1)], pa.decimal128(9, 2))})
+    url = f"grpc://{cluster.nodes[0]['flight']}"
+    with flight_sql.connect(url, autocommit=True) as flight, flight.cursor() as cursor:
+        cursor.adbc_ingest(name.removeprefix("db."), rows, db_schema_name="db")
+    connection.execute(f"CREATE TABLE {name}_copy AS TABLE {name}")
+    for table in (name, f"{name}_copy"):
+        connection.execute(f"INSERT INTO {table} VALUES (12.345)")
+        assert fetch_rows(connection, f"SELECT max(v) FROM {table}") == [(Decimal("12.35"),)]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/d11-numeric-without-precision.md")
+@pytest.mark.parametrize("definition", ["(v numeric)", "AS SELECT 0.0 AS v WITH NO DATA"])
+def test_numeric_column_keeps_all_digits_of_a_quotient(connection, definition):
+    name, query = create_name(), "SELECT n / 30000.0 AS v FROM generate_series(1, 1) s (n)"
+    connection.execute(f"CREATE TABLE {name} {definition}; INSERT INTO {name} {query}")
+    assert fetch_rows(connection, f"TABLE {name}") == fetch_rows(connection, query)
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/d11-numeric-without-precision.md")

@@ -129,8 +129,11 @@ def test_postgres_types_are_those_of_the_query(connection, view):
 
 def test_char_column_keeps_its_padding(connection, view):
     connection.execute(f"CREATE VIEW {view} AS SELECT 'ab'::char(4) AS code")
-    rows = connection.execute(f"SELECT code, code = 'ab ', code || '.' FROM {view}").fetchall()
+    rows = connection.execute(f"SELECT code, code = 'ab', code || '.' FROM {view}").fetchall()
     assert rows == [("ab  ", True, "ab.")]
+    for operand in ("'ab '", "'ab  '::varchar"):
+        with pytest.raises(errors.FeatureNotSupported, match="padding"):
+            connection.execute(f"SELECT code = {operand} FROM {view}")
 
 
 def test_trino_wildcard_beside_an_unnamed_column(cluster, table):

@@ -33,3 +33,23 @@ def test_computed_array_takes_any_scale(connection):
     connection.execute("CREATE TEMP TABLE t AS SELECT ARRAY[0.5] AS a")
     connection.execute("INSERT INTO t VALUES (ARRAY[12.345])")
     assert fetch_rows(connection, "SELECT a[1]::text FROM t ORDER BY 1") == [("0.5",), ("12.345",)]
+
+
+@pytest.mark.parametrize(
+    ("value", "insertion", "expected"),
+    [
+        (f"{10**18}::bigint", "SELECT 1 WHERE false", [str(10**18)]),
+        (f"{10**18}::bigint", "VALUES (2.5)", ["2.5", f"{10**18}.0"]),
+        ("1.50", "VALUES (2)", ["1.50", "2.00"]),
+        ("1.50", "SELECT 2.125 FROM generate_series(1, 20000)", ["1.500", "2.125"]),
+    ],
+)
+@pytest.mark.parametrize("select_list", ["*", "n + 0 AS n"])
+def test_copy_has_the_greatest_scale_of_the_values(
+    connection, value, insertion, expected, select_list
+):
+    connection.execute(f"CREATE TEMP TABLE t AS SELECT sum(n) AS n FROM (VALUES ({value})) v (n)")
+    connection.execute(f"INSERT INTO t {insertion}")
+    connection.execute(f"CREATE OR REPLACE TABLE db.totals AS SELECT {select_list} FROM t")
+    rows = fetch_rows(connection, "SELECT DISTINCT n FROM db.totals ORDER BY 1")
+    assert [str(it) for (it,) in rows] == expected

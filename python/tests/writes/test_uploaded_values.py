@@ -97,6 +97,13 @@ def test_ingest_rounds_nanoseconds(cluster):
         assert cursor.execute(sql).fetchall() == expected
 
 
+def test_ingest_does_not_round_a_time_to_the_end_of_the_day(cluster, connection):
+    rows = pa.table({"closing_time": pa.array([86_400 * 10**9 - 1], pa.time64("ns"))})
+    with connect_flight(cluster.nodes[0]) as client, client.cursor() as cursor:
+        cursor.adbc_ingest("hours", rows, db_schema_name="db")
+    assert fetch_rows(connection, "TABLE db.hours") == [(time.max,)]
+
+
 def test_ingest_appends_columns_of_the_null_type(cluster, connection):
     connection.execute("CREATE TABLE db.sparse (id bigint, day date, ids bigint[], tags bigint[])")
     rows = pa.table({"id": [1], "day": [None], "ids": [None], "tags": [[]]})

@@ -11,7 +11,6 @@ use serde::de::{self, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use shoal_scan::Constant;
-use shoal_sql::ColumnRule;
 use shoal_sql::names::COMMENT_KEY;
 
 use super::defaults::parse_default;
@@ -122,13 +121,6 @@ pub(crate) struct TableSchema {
 }
 
 impl TableSchema {
-    /// Marks the `char(n)` columns. `rules` is the table's [`shoal_sql::COLUMN_RULES_PROPERTY`].
-    pub(super) fn attach_char_lengths(&mut self, rules: &str) {
-        let is_char = |rule| matches!(rule, ColumnRule::CharLength(_));
-        let fields = ColumnRule::attach_all(self.query_schema.fields(), rules, is_char);
-        self.query_schema = Arc::new(Schema::new(fields));
-    }
-
     /// Returns `query_schema`, in which the `required` columns are non-nullable, with the comments.
     pub(crate) fn create_declared_schema(&self) -> SchemaRef {
         let columns =

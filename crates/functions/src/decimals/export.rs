@@ -27,13 +27,14 @@ pub const DEFAULT_ARROW_SCALE: u8 = 20;
 /// A value that is rounded for an Arrow client must keep this many.
 const MIN_SIGNIFICANT_DIGITS: i32 = 9;
 
-/// `(numeric, literal column name) -> numeric`: fails if [`DEFAULT_ARROW_SCALE`] would round the value.
+/// `(numeric, literal scale, literal column name) -> numeric`: fails if `scale` would round the value.
 pub const CHECK_SCALE: Kernel = Kernel::new("pg.check_scale", |arguments| {
+    let max_scale: i16 = arguments.get_literal(1).parse().unwrap_or(i16::MAX);
     let values = arguments.get_array(0)?;
     let mut is_exact = true;
     for bits in values.as_primitive::<Decimal256Type>().iter().flatten() {
         visit_digits(bits, |digits, scale| {
-            let excess_count = (scale - i16::from(DEFAULT_ARROW_SCALE)).max(0) as usize;
+            let excess_count = (scale - max_scale).max(0) as usize;
             is_exact &= digits.bytes().rev().take(excess_count).all(|digit| digit == b'0');
         });
     }
@@ -41,9 +42,9 @@ pub const CHECK_SCALE: Kernel = Kernel::new("pg.check_scale", |arguments| {
         return Ok(values);
     }
     let message = format!(
-        "a value of column {:?} has over {DEFAULT_ARROW_SCALE} decimal places, the most that Iceberg \
-         stores for a numeric without a precision; round the value, or declare numeric(p, s)",
-        arguments.get_literal(1)
+        "a value of column {:?} has over {max_scale} decimal places, the most that its Iceberg type \
+         stores; round the value, or create the column as numeric(p, s)",
+        arguments.get_literal(2)
     );
     Err(wrap_error(ErrorKind::NumericOverflow, message))
 });
@@ -57,16 +58,19 @@ pub fn visit_digits(bits: i256, visit: impl FnOnce(&str, i16)) {
     visit(&value.digits.to_string(), value.scale as i16);
 }
 
+/// Returns the scale of the `Decimal128` that Arrow clients get for the [`NUMERIC`] `field`.
+pub fn get_arrow_scale(field: &Field) -> i8 {
+    let scale = field.metadata().get(ARROW_SCALE_KEY).and_then(|it| it.parse().ok());
+    scale.unwrap_or(DEFAULT_ARROW_SCALE as i8)
+}
+
 /// Replaces each [`NUMERIC`] in `field` with a `Decimal128`.
 pub fn export_field(field: &FieldRef) -> FieldRef {
     let mut metadata = field.metadata().clone();
     let data_type = match field.data_type() {
         &NUMERIC => {
-            let scale = metadata.remove(ARROW_SCALE_KEY).and_then(|it| it.parse().ok());
-            DataType::Decimal128(
-                DECIMAL128_MAX_PRECISION,
-                scale.unwrap_or(DEFAULT_ARROW_SCALE as i8),
-            )
+            metadata.remove(ARROW_SCALE_KEY);
+            DataType::Decimal128(DECIMAL128_MAX_PRECISION, get_arrow_scale(field))
         }
         DataType::List(item) => DataType::List(export_field(item)),
         DataType::Map(entries, is_sorted) => DataType::Map(export_field(entries), *is_sorted),

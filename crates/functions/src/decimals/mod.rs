@@ -35,7 +35,8 @@ pub use self::conversions::{
 };
 use self::encoding::{MAX_DIGIT_COUNT, MAX_SCALE, canonicalize_bits};
 pub use self::export::{
-    ARROW_SCALE_KEY, CHECK_SCALE, DEFAULT_ARROW_SCALE, export_field, export_values, visit_digits,
+    ARROW_SCALE_KEY, CHECK_SCALE, DEFAULT_ARROW_SCALE, export_field, export_values,
+    get_arrow_scale, visit_digits,
 };
 pub use self::powers::{EXPONENTIAL, FACTORIAL, LOGARITHM, NATURAL_LOGARITHM, POWER, SQUARE_ROOT};
 use self::rows::DecimalColumn;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayData, Int64Array, IntervalMonthDayNanoArray};
 use arrow::datatypes::{DataType, FieldRef, IntervalUnit, TimeUnit};
 use arrow::error::ArrowError;
+use shoal_functions::calendar::MICROS_PER_DAY;
 
 const NANOS_PER_MICRO: i64 = 1000;
 
@@ -19,7 +20,11 @@ pub(super) fn round_nanoseconds(data: ArrayData) -> Result<ArrayData, ArrowError
         _ => return round_children(data),
     };
     let nanos = Int64Array::from(data.into_builder().data_type(Int64).build()?);
-    let micros: Int64Array = nanos.unary(round_to_micros);
+    let micros: Int64Array = nanos.unary(|nanos| match round_to_micros(nanos) {
+        // Neither Arrow nor Iceberg has the time 24:00.
+        MICROS_PER_DAY if matches!(rounded_type, Time64(_)) => nanos / NANOS_PER_MICRO,
+        micros => micros,
+    });
     micros.into_data().into_builder().data_type(rounded_type).build()
 }
 

@@ -2,16 +2,17 @@
 
 use arrow::datatypes::{Field, FieldRef};
 use datafusion::common::{Result, ScalarValue};
-use datafusion::sql::sqlparser::ast;
+use datafusion::sql::sqlparser::ast::{self, SetExpr};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 use shoal_functions::error::wrap_error;
 
 use super::expression::skip_parentheses;
 use super::{Binder, BoundQuery};
-use crate::WRITE_DEFAULT_KEY;
+use crate::column_rules::list_leading_exprs;
 use crate::dialects::Dialect;
-use crate::types::Bound;
+use crate::types::{Bound, ValueOrigin};
+use crate::{UPLOAD_TABLE, WRITE_DEFAULT_KEY};
 
 impl Binder<'_> {
     /// Binds `tree`, and converts its columns to the types of `targets`.
@@ -32,8 +33,14 @@ impl Binder<'_> {
                 format!("INSERT has {} values for {} columns", values.len(), targets.len());
             return Err(wrap_error(ErrorKind::Syntax, message));
         }
-        let values = values.into_iter().zip(targets);
-        let values = values.map(|(value, target)| self.typer.bind_assignment(value, target));
+        let is_upload = self.sources.tables.keys().any(|it| it.table() == UPLOAD_TABLE);
+        let values = values.into_iter().zip(targets).enumerate().map(|(index, (value, target))| {
+            let origin = match is_upload {
+                true => ValueOrigin::Supplied,
+                false => find_column_origin(&tree.body, index),
+            };
+            self.typer.bind_assignment(self.typer.fit_numeric_scale(value, origin, target)?, target)
+        });
         self.project_query(query, values.try_collect()?)
     }
 
@@ -48,7 +55,39 @@ impl Binder<'_> {
                 let text = target.metadata().get(WRITE_DEFAULT_KEY);
                 Ok(Bound::from_value(text.map_or(ScalarValue::Null, |it| it.as_str().into())))
             }
-            _ => self.bind_expr(expr),
+            _ => {
+                let value = self.bind_expr(expr)?;
+                self.typer.fit_numeric_scale(value, find_value_origin(expr), target)
+            }
         }
+    }
+}
+
+/// The cells of a `VALUES` list have their own origins, which [`Binder::bind_written_expr`] applies.
+fn find_column_origin(body: &SetExpr, index: usize) -> ValueOrigin {
+    match body {
+        SetExpr::Query(query) => find_column_origin(&query.body, index),
+        SetExpr::SetOperation { left, right, .. } => {
+            let origins = [left, right].map(|it| find_column_origin(it, index));
+            origins.into_iter().all_equal_value().unwrap_or(ValueOrigin::Copied)
+        }
+        SetExpr::Select(select) => {
+            list_leading_exprs(select).nth(index).map_or(ValueOrigin::Copied, find_value_origin)
+        }
+        _ => ValueOrigin::Copied,
+    }
+}
+
+fn find_value_origin(expr: &ast::Expr) -> ValueOrigin {
+    use ast::Expr::*;
+    match expr {
+        Value(_) | TypedString(_) => ValueOrigin::Supplied,
+        Identifier(_) | CompoundIdentifier(_) => ValueOrigin::Copied,
+        Nested(expr) | Cast { expr, .. } | UnaryOp { expr, .. } => find_value_origin(expr),
+        Array(array) => {
+            let mut origins = array.elem.iter().map(find_value_origin);
+            origins.all_equal_value().unwrap_or(ValueOrigin::Copied)
+        }
+        _ => ValueOrigin::Computed,
     }
 }

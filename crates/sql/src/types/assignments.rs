@@ -7,8 +7,8 @@ use datafusion::common::Result;
 use datafusion::logical_expr::{Expr, lit};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
+use shoal_functions::characters;
 use shoal_functions::error::wrap_error;
-use shoal_functions::{characters, decimals};
 
 use super::arrays::map_elements;
 use super::common_type::contains_type;
@@ -49,7 +49,7 @@ impl Typer {
         cells.into_iter().map(|cell| self.convert_for_column(cell, column)).collect()
     }
 
-    fn convert_for_column(&self, value: Bound, column: &Field) -> Result<Bound> {
+    pub(super) fn convert_for_column(&self, value: Bound, column: &Field) -> Result<Bound> {
         match self.dialect {
             Dialect::Postgres | Dialect::Spark => self.apply_assignment_cast(value, column),
             Dialect::Trino => self.apply_trino_cast(value, column),
@@ -124,15 +124,11 @@ fn apply_rule(value: Bound, rule: ColumnRule, column_name: &str) -> Result<Bound
         ColumnRule::TimePrecision(precision) => round_fraction(value, precision),
         ColumnRule::CharLength(length) => {
             let arguments = [value.expr, lit(length.to_string()), lit(column_name)];
-            call_kernel(characters::STORE_CHAR, arguments, &TEXT)
+            call_kernel(characters::CHECK_LENGTH, arguments, &TEXT)
         }
-        ColumnRule::ExactNumeric if *value.get_type() == NUMERIC => {
-            call_kernel(decimals::CHECK_SCALE, [value.expr, lit(column_name)], &NUMERIC)
+        ColumnRule::UnconstrainedNumeric | ColumnRule::FixedScale(_) | ColumnRule::Jsonb => {
+            Ok(value)
         }
-        ColumnRule::ExactNumeric
-        | ColumnRule::RoundedNumeric
-        | ColumnRule::FixedScale(_)
-        | ColumnRule::Jsonb => Ok(value),
     }
 }
 

@@ -64,7 +64,6 @@ impl Typer {
         };
         let mut common =
             typed.iter().map(|it| &it.sql_type).try_fold(first.sql_type.normalize(), widen)?;
-        let has_only_typed_text = untyped.iter().all(|it| it.get_type().is_null());
         for value in untyped {
             if let Some(number) = self.keep_literal_scale(value, &common)? {
                 common = widen(common, &number.sql_type)?;
@@ -72,9 +71,6 @@ impl Typer {
         }
         Ok(match typed.iter().map(|it| it.sql_type.modifier).all_equal_value() {
             Ok(modifier @ (Modifier::PartitionValue | Modifier::TrinoJson)) => {
-                common.with_modifier(modifier)
-            }
-            Ok(modifier @ Modifier::PaddedColumn(_)) if has_only_typed_text => {
                 common.with_modifier(modifier)
             }
             _ => common,
@@ -178,8 +174,8 @@ impl Typer {
     }
 
     fn convert_for_clients(&self, value: Bound) -> Result<Bound> {
-        if let Modifier::Padded(length) | Modifier::PaddedColumn(length) = value.sql_type.modifier {
-            return pad_text(value, length);
+        if let Modifier::Padded(length) = value.sql_type.modifier {
+            return call_function("rpad", vec![value, Bound::from_value((length as i64).into())]);
         }
         let metadata = [("ARROW:extension:name".to_owned(), "arrow.uuid".to_owned())];
         let uuid_field = Arc::new(Field::new_list_field(UUID, true).with_metadata(metadata));
@@ -213,22 +209,6 @@ impl Bound {
             _ => Ok(()),
         }
     }
-
-    /// Like [`Self::refuse_padding`], but pads a table's column.
-    pub(crate) fn restore_padding(self) -> Result<Self> {
-        match self.sql_type.modifier {
-            Modifier::PaddedColumn(length) => pad_text(self, length),
-            _ => self.refuse_padding().map(|()| self),
-        }
-    }
-
-    pub(crate) fn is_padded_column(&self) -> bool {
-        matches!(self.sql_type.modifier, Modifier::PaddedColumn(_))
-    }
-}
-
-fn pad_text(value: Bound, length: u64) -> Result<Bound> {
-    call_function("rpad", vec![value, Bound::from_value((length as i64).into())])
 }
 
 /// Returns whether `is_match` is true for `data_type` or for a part of it at any depth.

@@ -107,12 +107,6 @@ impl Typer {
             .any(|it| self.get_literal_text(it).is_some_and(|text| text.ends_with(' ')))
         {
             operands.iter().try_for_each(Bound::refuse_padding)?;
-            let has_padded_column = operands.iter().any(Bound::is_padded_column);
-            for operand in operands.iter_mut().filter(|it| has_padded_column && it.is_unknown()) {
-                if let Some(text) = self.get_literal_text(operand) {
-                    *operand = Bound::from_value(text.trim_end_matches(' ').into());
-                }
-            }
         }
         for operand in operands.iter_mut().filter(|it| it.get_kind() == Kind::Json) {
             *operand = self.convert_to_text(operand.clone())?;
@@ -163,13 +157,10 @@ impl Typer {
                 (Arc::new(Int64Array::from(integers)), extremes.try_collect()?)
             }
             Err(_) => {
-                let mut strings: Vec<String> = serde_json::from_str(json)
+                let strings: Vec<String> = serde_json::from_str(json)
                     .map_err(|error| plan_datafusion_err!("invalid packed list: {error}"))?;
                 if strings.iter().any(|text| text.ends_with(' ')) {
                     value.refuse_padding()?;
-                    for text in strings.iter_mut().filter(|_| value.is_padded_column()) {
-                        text.truncate(text.trim_end_matches(' ').len());
-                    }
                 }
                 (Arc::new(StringArray::from(strings)), Vec::new())
             }

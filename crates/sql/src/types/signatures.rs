@@ -142,8 +142,6 @@ impl Typer {
     ) -> Result<Vec<Bound>> {
         let defaults = parameters[arguments.len()..].iter().filter_map(|it| it.default);
         arguments.extend(defaults.map(|text| Bound::from_value(text.into())));
-        let sees_padding = name.contains("json")
-            || ["concat", "concat_ws", "format", "octet_length"].contains(&name);
         let convert = |(value, parameter): (Bound, &Parameter)| match parameter.type_name {
             "text" | "printable" => self.convert_to_text(value),
             "value" => Ok(value),
@@ -156,7 +154,6 @@ impl Typer {
             type_name if let Some(target) = find_concrete_type(type_name) => {
                 self.convert_operand(value, target.data_type)
             }
-            _ if sees_padding => value.restore_padding().map(Bound::normalize),
             _ => value.refuse_padding().map(|()| value.normalize()),
         };
         let mut arguments: Vec<_> =

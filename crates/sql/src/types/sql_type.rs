@@ -10,10 +10,10 @@ use arrow::datatypes::{DataType, Field, Fields, IntervalUnit, TimeUnit};
 pub(crate) use shoal_functions::bytes::UUID;
 pub(crate) use shoal_functions::json::binary::JSONB;
 
+use shoal_functions::decimals::{ARROW_SCALE_KEY, get_arrow_scale};
 use shoal_functions::trino::types::TrinoType;
 
 use super::numeric::{DigitLimits, NUMERIC};
-use crate::ColumnRule;
 
 pub(crate) const TEXT: DataType = DataType::Utf8View;
 pub(crate) const JSON: DataType = DataType::LargeUtf8;
@@ -122,8 +122,6 @@ pub(crate) enum Modifier {
     None,
     /// `char(n)`. The value is stored without its padding.
     Padded(u64),
-    /// A table's `char(n)` column. Unlike `Padded`, it converts to text wherever no rule restores the padding.
-    PaddedColumn(u64),
     /// Text from the path of a Parquet directory. The values decide the type of such a column, so it
     /// converts implicitly: a new `month=01` must not make `month = 12` an error.
     PartitionValue,
@@ -174,10 +172,9 @@ impl SqlType {
             (Kind::Text, Some(id)) if id.starts_with('-') => {
                 sql_type.with_modifier(Modifier::PartitionValue)
             }
-            (Kind::Text, _)
-                if let Some(ColumnRule::CharLength(length)) = ColumnRule::from_field(field) =>
-            {
-                sql_type.with_modifier(Modifier::PaddedColumn(length))
+            (Kind::Numeric, _) if field.metadata().contains_key(ARROW_SCALE_KEY) => {
+                let limits = DigitLimits::from_arrow_scale(get_arrow_scale(field) as u8);
+                sql_type.with_modifier(Modifier::DigitLimits(limits))
             }
             _ => sql_type,
         }

@@ -119,7 +119,7 @@ impl Typer {
 
     /// Binds `text <operator> pattern` for `~~` (`LIKE`), `~`, and their variants with `!` and `*`.
     pub(crate) fn bind_match(&self, operator: &str, [text, pattern]: [Bound; 2]) -> Result<Bound> {
-        let text = text.restore_padding()?;
+        text.refuse_padding()?;
         let [text, pattern] = [text, pattern].map(|operand| match operand.get_kind() {
             Kind::Bytea if operator.ends_with("~~") => operand.cast_to(&DataType::Utf8),
             _ => operand,

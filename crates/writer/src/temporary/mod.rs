@@ -9,6 +9,7 @@ mod statements;
 mod table;
 mod uploads;
 
+pub(crate) use numerics::has_fixed_scale;
 pub use numerics::remove_computed_scales;
 pub use saved_rows::{RowSource, SavedRows};
 pub use statements::{InsertionShape, apply_temporary_write, define_columns};

@@ -7,6 +7,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use chrono::Utc;
 use shoal_core::{Error, ErrorKind, QueryId, Result};
+use shoal_functions::decimals::ARROW_SCALE_KEY;
 use shoal_ledger::Ledger;
 use shoal_planner::{PlanRef, WriteOperator, WritePhase};
 use shoal_sql::{
@@ -15,7 +16,7 @@ use shoal_sql::{
 };
 
 use super::SavedRows;
-use super::numerics::mark_fixed_scale;
+use super::numerics::{mark_fixed_scale, widen_arrow_scales};
 use super::saved_rows::encode_stream;
 use crate::columns::find_columns;
 use crate::data_files::shape_columns;
@@ -53,12 +54,18 @@ pub fn define_columns(source: &Schema, write: Option<&Write>) -> Result<SchemaRe
         // Only this tells Trino's two intervals from PostgreSQL's.
         let interval_type = field.metadata().get(TRINO_TYPE_KEY);
         let interval_type = interval_type.filter(|_| matches!(data_type, DataType::Interval(_)));
+        // A view's source may get values with a greater scale.
+        let is_view = write.is_some_and(|it| matches!(it.action, WriteAction::CreateView { .. }));
+        let arrow_scale = field.metadata().get(ARROW_SCALE_KEY).filter(|_| !is_view);
         let mut field = Field::new(&name, data_type, !required_names.contains(&name));
         if let Some(interval_type) = interval_type {
             field.metadata_mut().insert(TRINO_TYPE_KEY, interval_type.as_str());
         }
         if *field.data_type() == DataType::FixedSizeBinary(16) {
             field.metadata_mut().insert("ARROW:extension:name", UUID_EXTENSION);
+        }
+        if let Some(scale) = arrow_scale {
+            field.metadata_mut().insert(ARROW_SCALE_KEY, scale.clone());
         }
         mark_fixed_scale(&mut field);
         // A temporary table stores a `numeric` with any scale.
@@ -158,9 +165,14 @@ pub async fn apply_temporary_write(
         }
         (WriteAction::Insert | WriteAction::CreateTable { .. }, Some(object)) => {
             let mut all_rows = SavedRows::from_object(&object)?;
-            all_rows.append_rows(rows, &object.schema, ledger, file_id).await?;
+            let schema = match name {
+                // Its scales are those of the Iceberg table.
+                STAGED_TABLE => object.schema.clone(),
+                _ => widen_arrow_scales(&object.schema, &rows, ledger).await?,
+            };
+            all_rows.append_rows(rows, &schema, ledger, file_id).await?;
             let on_commit = object.get_table().map(|it| it.on_commit).unwrap_or_default();
-            (name, all_rows.create_object(object.schema.clone(), on_commit)?)
+            (name, all_rows.create_object(schema, on_commit)?)
         }
         (WriteAction::Truncate, Some(object)) => (name, object.without_rows()),
         (WriteAction::Rename { new_name, .. }, Some(object)) => {

@@ -37,9 +37,10 @@ impl Binder<'_> {
                 && !is_computed_column(&query.plan, index);
             let value = query.columns[index].value.clone();
             let value = match value.sql_type.modifier {
-                Modifier::Padded(length) => {
-                    let sql_type = value.sql_type.with_modifier(Modifier::PaddedColumn(length));
-                    Bound { sql_type, ..value }
+                Modifier::Padded(_)
+                    if has_same_dialect && keeps_query_type(&view.definition, &value, field) =>
+                {
+                    value
                 }
                 _ => self.typer.resolve_unknown(value)?,
             };

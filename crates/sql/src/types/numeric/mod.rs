@@ -23,7 +23,7 @@ pub(super) use self::operators::apply_fixed_operator;
 use super::{Bound, Kind, Modifier, SqlType};
 
 /// The greatest scale at which a `Decimal128` holds every `bigint`.
-const BIGINT_SCALE: u8 = 19;
+pub(super) const BIGINT_SCALE: u8 = 19;
 
 /// What is known of the digits of a number before execution.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -35,6 +35,10 @@ pub(crate) struct DigitLimits {
 }
 
 impl DigitLimits {
+    pub(super) fn from_arrow_scale(scale: u8) -> Self {
+        Self { integer_digits: u8::MAX, scale }
+    }
+
     fn from_type(sql_type: &SqlType) -> Self {
         let (integer_digits, scale) = match (&sql_type.data_type, sql_type.modifier) {
             (_, Modifier::DigitLimits(limits)) => return limits,
