@@ -28,3 +28,15 @@ were read and written. Sail still misses the rows of their old manifests, so the
 
 **Cost.** Up to 6 bytes a page and one more pass over each file. Two more metastore calls when a schema changes. With `delete-after-commit`, two reads and a few `HEAD` requests a commit.
 An `INSERT` into a REST catalog fails with `40001` if the partitioning changed meanwhile. A wrong clock of the ledger's store now dates snapshots.
+
+## Concurrent commits left old metadata files
+
+**Found by** a tester (a model): 22 files instead of 2 after 310 commits with `previous-versions-max = 1`.
+
+**Cause.** The cleanup saw only the log of the oldest retained file, which later commits had moved or deleted. In the Hadoop layout, an outdated commit can also create a deleted version again, and no log names that.
+
+**Fix.** A commit also deletes what its own base logged and the current table does not. In the Hadoop layout, the directory is listed before the table is read, and each version below the log is deleted.
+
+**Cost.** A few more `HEAD` requests, or one more listing, for each commit to such a table.
+
+**Tests.** `test_old_metadata_is_deleted_if_a_commit_overtakes_the_cleanup`, `test_old_versions_are_deleted_in_the_hadoop_layout`.

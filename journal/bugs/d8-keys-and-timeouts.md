@@ -16,8 +16,8 @@
 
 **Tests.** `writes/test_ledger_copies.py`, `writes/test_commit_races.py`, `writes/test_hive_commits.py`.
 
-**The simulator** now repeats requests, has writes of another ledger and second plans of a query, and counts the requests against their steps. Seeds 0 to 299 and 1,500 to 9,999 passed.
-It catches K117's two planted bugs, D1 and D2 within six seeds each. "An unknown outcome deletes the files" now takes 2,103 seeds, because the read of the table mostly prevents the loss.
+**The simulator** now repeats requests, has writes of another ledger and second plans of a query, and counts the requests against their steps. Seeds 0 to 9,999 passed.
+It catches K117's two planted bugs, D1 and D2 within six seeds each. "An unknown outcome deletes the files" fails at seed 191, and "steps that replace expired ones delete files" at seed 7,540, because the read of the table mostly prevents the loss.
 
 ## Regression: another ledger's key discarded other SQL
 

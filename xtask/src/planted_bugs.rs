@@ -124,7 +124,7 @@ const PLANTED_BUGS: [PlantedBug; 12] = [
 ];
 
 /// The simulator finds these with `--writes`.
-const PLANTED_WRITE_BUGS: [PlantedBug; 11] = [
+const PLANTED_WRITE_BUGS: [PlantedBug; 12] = [
     PlantedBug {
         name: "a failure is stored without aborting its write",
         path: "crates/ledger/src/writes.rs",
@@ -163,6 +163,14 @@ const PLANTED_WRITE_BUGS: [PlantedBug; 11] = [
         name: "an unknown outcome deletes the files",
         path: "crates/commit/src/unused_files.rs",
         edits: &[("Err(error) if error.kind == ErrorKind::UnknownOutcome => return Ok(()),", "")],
+    },
+    PlantedBug {
+        name: "steps that replace expired ones delete files",
+        path: "crates/commit/src/unused_files.rs",
+        edits: &[(
+            "if !ledger.is_write_step_original(*query_id, steps.len() - 1).await? {",
+            "if false {",
+        )],
     },
     PlantedBug {
         name: "the steps alone decide which files are deleted",

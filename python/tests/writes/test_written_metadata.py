@@ -182,6 +182,26 @@ def test_old_metadata_files_are_deleted_on_request(cluster, connection, name, is
     assert len(paths) == (3 if is_enabled else 7)
 
 
+def test_old_metadata_is_deleted_if_a_commit_overtakes_the_cleanup(cluster, connection, name):
+    properties = CLEANUP_PROPERTIES | {"write.metadata.previous-versions-max": "1"}
+    schema = pa.schema({"id": pa.int64()})
+    table = cluster.server.writer.create_table(name, schema, properties=properties)
+    connection.execute(f"INSERT INTO {name} VALUES (1)")
+    first_url, base_url = table.metadata_location, table.refresh().metadata_location
+
+    def is_cleanup_read(request):
+        is_metadata = request.method == "GET" and request.path.endswith(".metadata.json")
+        return is_metadata and table.refresh().metadata_location != base_url
+
+    def delete_base(_):
+        """Act as the cleanup of the next commit."""
+        cluster.find_path(base_url).unlink()
+
+    has_overtaken = cluster.proxy.intercept_once(is_cleanup_read, delete_base)
+    connection.execute(f"INSERT INTO {name} VALUES (2)")
+    assert has_overtaken.is_set() and not cluster.find_path(first_url).exists()
+
+
 def test_old_versions_are_deleted_in_the_hadoop_layout(hadoop_cluster, name):
     with hadoop_cluster.connect() as connection:
         connection.execute(f"CREATE TABLE {name} (id bigint)")
@@ -193,8 +213,12 @@ def test_old_versions_are_deleted_in_the_hadoop_layout(hadoop_cluster, name):
         (directory / "v1.metadata.json").write_text(json.dumps(metadata))
         for value in range(5):
             connection.execute(f"INSERT INTO {name} VALUES ({value})")
-    assert {it.name[:2] for it in directory.glob("*.metadata.json")} == {"v4", "v5", "v6"}
-    assert list_ids(hadoop_cluster, name) == [0, 1, 2, 3, 4]
+        assert {it.name[:2] for it in directory.glob("*.metadata.json")} == {"v4", "v5", "v6"}
+        # An outdated commit can create a deleted version again, which no log then names.
+        (directory / "v1.metadata.json").write_text(json.dumps(metadata))
+        connection.execute(f"INSERT INTO {name} VALUES (5)")
+    assert {it.name[:2] for it in directory.glob("*.metadata.json")} == {"v5", "v6", "v7"}
+    assert list_ids(hadoop_cluster, name) == [0, 1, 2, 3, 4, 5]
 
 
 def test_version_hint_is_written_after_an_outage(hadoop_cluster, name):

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use uuid::Uuid;
 
 use super::documents::{apply_updates, find_item};
-use super::metadata_cleanup::{delete_old_metadata, is_cleanup_enabled};
+use super::metadata_cleanup::{delete_old_versions, is_cleanup_enabled};
 use super::pending_renames::PendingRenames;
 use super::version_hint::update_version_hint;
 use super::{
@@ -199,7 +199,9 @@ impl Committer for HadoopCommitter {
     async fn announce_commit(&self, namespace: &str, name: &str, metadata: &Value) -> Result<()> {
         update_version_hint(&self.storage, format!("{}/{namespace}/{name}", self.url)).await?;
         if is_cleanup_enabled(metadata) {
-            delete_old_metadata(&self.storage, self.load_object(namespace, name)).await;
+            let directory_url = format!("{}/{namespace}/{name}/metadata", self.url);
+            delete_old_versions(&self.storage, &directory_url, self.load_object(namespace, name))
+                .await;
         }
         Ok(())
     }

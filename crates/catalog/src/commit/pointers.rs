@@ -165,8 +165,11 @@ impl Committer for PointerCommitter {
         };
         if is_unused {
             _ = self.storage.delete_object(&next.url).await;
-        } else if outcome.is_ok() && is_cleanup_enabled(&next.metadata) {
-            delete_old_metadata(&self.storage, self.load_object(namespace, name)).await;
+        } else if let Some(base) = base
+            && outcome.is_ok()
+            && is_cleanup_enabled(&next.metadata)
+        {
+            delete_old_metadata(&self.storage, base, self.load_object(namespace, name)).await;
         }
         outcome
     }

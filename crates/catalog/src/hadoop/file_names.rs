@@ -15,7 +15,7 @@ pub(crate) fn parse_foreign_version(name: &str) -> Option<u64> {
     version.parse::<u32>().ok().filter(|_| is_metadata).map(u64::from)
 }
 
-pub(super) fn parse_file_name(name: &str) -> Option<(u64, &'static str)> {
+pub(crate) fn parse_file_name(name: &str) -> Option<(u64, &'static str)> {
     let mut suffixes = SUFFIXES.into_iter().chain([LEGACY_SUFFIX]);
     suffixes.find_map(|it| Some((parse_version(name.strip_prefix('v')?.strip_suffix(it)?)?, it)))
 }

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_storage::{ListRange, Storage, get_e_tag, strip_byte_order_mark};
 
-pub(crate) use self::file_names::parse_foreign_version;
-use self::file_names::{parse_file_name, parse_version};
+use self::file_names::parse_version;
+pub(crate) use self::file_names::{parse_file_name, parse_foreign_version};
 use self::listing::MetadataLister;
 use crate::shared_lookup::SharedLookup;
 
