@@ -45,3 +45,11 @@ The first seed's refusals were two negative years in `date_parse`, since fixed, 
 
 **Cost.** A `RANGE` frame of months on a timestamp, or one on a `real` or a `time`, holds its whole partition in this dialect. `NOT IN` of rows builds a binary key for each row. A sliding `approx_distinct` is an exact count. None of these was timed.
 A node of `1ef05d79` does not know `shoal.locale`, so only another locale than `en-US` sets it.
+
+**Regressions.** A new tester (a model) found these in the fix, by comparing about 700 statements with Trino 434 and `1ef05d79`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `NOT IN` over `CROSS JOIN UNNEST` selected, and `DELETE` removed, a row with a NULL field | References that the subquery resolves itself counted as correlation | The optimiser's `is_correlated` decides |
+| `> ALL` of a `TABLESAMPLE` gave no rows | The sample's `random()` had no number, so the copies of the subquery were sampled separately | It is numbered like other volatile calls |
+| A row with NULL matches under `'a' = 'b' OR …` or in an outer join's `ON` | Trino's optimiser makes those conjuncts too | Open, with an expected failure. The old rule was wrong for every other `OR`, so it was not restored |

@@ -105,6 +105,21 @@ def test_delete_looks_up_whole_rows(cluster):
     assert run_statement(cluster, "SELECT id FROM loads").rows == [[1]]
 
 
+def test_unnest_does_not_make_a_subquery_correlated(cluster):
+    sql = """SELECT id FROM (VALUES (2, NULL), (3, 3)) t (id, dock) WHERE (id, dock) NOT IN (
+        SELECT id, dock FROM (VALUES (2, ARRAY[1, NULL])) k (id, docks)
+        CROSS JOIN UNNEST(docks) u (dock))"""
+    assert run_statement(cluster, sql).rows == [[3]]
+
+
+def test_quantifier_samples_its_subquery_once(cluster):
+    run_statement(
+        cluster, "CREATE TABLE ids AS SELECT id FROM UNNEST(sequence(1, 10000)) AS u (id)"
+    )
+    sql = "SELECT count(*) FROM ids WHERE id > ALL (SELECT -id FROM ids TABLESAMPLE BERNOULLI (50))"
+    assert [run_statement(cluster, sql).rows for _ in range(3)] == [[[10000]]] * 3
+
+
 @pytest.mark.parametrize("select_list", ["*", "a, b"])
 @pytest.mark.parametrize(
     ("dialect", "sql", "expected"),
@@ -128,6 +143,14 @@ def test_saved_result_keeps_its_values(cluster, select_list, dialect, sql, expec
 def test_membership_in_an_outer_filter_uses_equality(cluster):
     sql = """SELECT a FROM (SELECT a, (a, b) IN (VALUES (1, 1), (2, NULL)) AS is_member
         FROM (VALUES (1, 1), (2, NULL)) t (a, b)) WHERE is_member"""
+    assert run_statement(cluster, sql).rows == [[1]]
+
+
+@pytest.mark.xfail(strict=True, reason="Trino makes the test a conjunct, and joins by =")
+@pytest.mark.parametrize("clause", ["WHERE 'north' = 'all' OR", "RIGHT JOIN (VALUES 1) k (n) ON"])
+def test_membership_in_a_simplified_filter_uses_equality(cluster, clause):
+    rows = "(VALUES (1, 1), (2, NULL))"
+    sql = f"SELECT a FROM {rows} t (a, b) {clause} (a, b) IN {rows}"
     assert run_statement(cluster, sql).rows == [[1]]
 
 

@@ -23,7 +23,7 @@ use crate::optimize::plans::{
     add_filter, create_join, create_projection, grow_stack, list_columns, name_expression,
 };
 use crate::parse::{fold_identifier, parse_table_mention};
-use crate::types::create_unsupported_error;
+use crate::types::{Bound, create_unsupported_error};
 
 /// A plan, and the `FROM` items that read its columns.
 pub(super) struct BoundRelation {
@@ -102,7 +102,8 @@ impl Binder<'_> {
         };
         if let Some(sample) = sample {
             let condition = random().lt(lit(parse_percentage(sample)? / 100.0));
-            relation.plan = add_filter(relation.plan, [condition])?;
+            let condition = self.add_volatile(Bound::from_condition(condition))?;
+            relation.plan = add_filter(relation.plan, [condition.expr])?;
         }
         Ok(relation)
     }

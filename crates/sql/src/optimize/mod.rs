@@ -20,5 +20,5 @@ mod volatility;
 pub(crate) use self::guards::limits::{is_barrier, rewrite_large_counts};
 pub use self::guards::sanity_check::unwrap_plan;
 pub use self::guards::sorts::{add_required_sorts, derive_trusted_ordering};
-pub(crate) use self::unnesting::unnest_subqueries;
+pub(crate) use self::unnesting::{is_correlated, unnest_subqueries};
 pub(crate) use self::volatility::{attach_number, project_volatile_calls};

@@ -11,6 +11,7 @@ use super::{find_operator, negate_if};
 use crate::bind::views::origins::check_positions;
 use crate::bind::{Binder, BoundQuery, wrap_parse_error};
 use crate::dialects::Dialect;
+use crate::optimize::is_correlated;
 use crate::parse::parse_definition;
 use crate::types::Bound;
 
@@ -80,7 +81,7 @@ impl Binder<'_> {
                 .compare_with_subquery(parts, operator, query, is_negated)
                 .map(Bound::from_condition);
         }
-        let uses_equality = is_filter || !query.plan.all_out_ref_exprs().is_empty();
+        let uses_equality = is_filter || is_correlated(&query.plan)?;
         let [key, column] = self.typer.create_lookup_keys([value, column], uses_equality)?;
         let subquery = self.project_query(query, vec![column])?.into_subquery();
         let test = InSubquery::new(key.expr.into(), subquery, is_negated);

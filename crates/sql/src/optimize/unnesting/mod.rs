@@ -38,6 +38,7 @@ use datafusion::logical_expr::{Distinct, Expr, Filter, Join, JoinType, LogicalPl
 use shoal_core::ErrorKind;
 
 pub(crate) use self::lateral::convert_values;
+pub(crate) use self::references::is_correlated;
 use self::lateral::{filter_before_lateral_join, is_lateral, limit_before_lateral_join};
 use self::outer_rows::OuterRows;
 use self::references::check_resolved;

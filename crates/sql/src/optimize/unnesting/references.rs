@@ -181,7 +181,7 @@ pub(super) fn refers_to_schema(plan: &LogicalPlan, schema: &DFSchema) -> Result<
 }
 
 /// Returns whether `plan` has an outer reference that none of its own operators resolves.
-pub(super) fn is_correlated(plan: &LogicalPlan) -> Result<bool> {
+pub(crate) fn is_correlated(plan: &LogicalPlan) -> Result<bool> {
     let mut has_reference = false;
     redirect_plan(plan.clone(), &[], &mut |_| {
         has_reference = true;
