@@ -38,10 +38,10 @@ use datafusion::logical_expr::{Distinct, Expr, Filter, Join, JoinType, LogicalPl
 use shoal_core::ErrorKind;
 
 pub(crate) use self::lateral::convert_values;
-pub(crate) use self::references::is_correlated;
 use self::lateral::{filter_before_lateral_join, is_lateral, limit_before_lateral_join};
 use self::outer_rows::OuterRows;
 use self::references::check_resolved;
+pub(crate) use self::references::is_correlated;
 use self::references::reads_schema;
 use super::plans::{
     add_filter, any_expression, any_operator, contains_subquery, create_projection, get_subquery,
