@@ -45,6 +45,13 @@ def fetch_in_locale(cluster: Cluster, locale: str, sql: str) -> list | str:
         ("de-DE", ["1.234,50 MAI", "September Sonntag", "Sept. AM"]),
         ("en-GB", ["1,234.50 MAI", "September Sunday", "Sept am"]),
         ("fr-FR", ["1\u202f234,50 MAI", "septembre dimanche", "sept. AM"]),
+        ("en-us", ["1,234.50 MAI", "September Sunday", "Sep AM"]),
+        ("en-PL", ["1,234.50 MAI", "September Sunday", "Sep AM"]),
+        ("en-US-u-ca-gregory", ["1,234.50 MAI", "September Sunday", "Sep AM"]),
+        ("EN-latn-gb", ["1,234.50 MAI", "September Sunday", "Sept am"]),
+        ("de-PL", ["1.234,50 MAI", "September Sonntag", "Sept. AM"]),
+        ("en_US", ["1,234.50 MAI", "Sep Sun", "Sep AM"]),
+        ("TR-de", ["1.234,50 MAİ", "Eylül Pazar", "Eyl ÖÖ"]),
         ("tr-TR", ["1.234,50 MAİ", "Eylül Pazar", "Eyl ÖÖ"]),
     ],
 )
@@ -65,6 +72,24 @@ def test_unknown_locale_is_refused_only_where_it_matters(cluster):
     assert fetch_in_locale(cluster, "ar-EG", sql) == ["2026-03", "1.5"]
     for call in ("format('%d', 1)", "date_parse('May', '%M')", "date_format(now(), '%W')"):
         assert 'locale "ar-EG"' in fetch_in_locale(cluster, "ar-EG", f"SELECT try({call})")
+    assert "locale" in fetch_in_locale(cluster, "en-US-u-nu-arab", "SELECT format('%d', 1)")
+
+
+@pytest.mark.parametrize(
+    ("members", "expected"),
+    [
+        ("0-2-_", "01_"),
+        ("0-2-a-c", "01ab"),
+        (r"0-2-\.", ".01"),
+        (r"0-2-\-", "-01"),
+        ("0-2--/", "-.01"),
+        ("0-2-", "-01"),
+        ("0-2-[a]", "01[a"),
+    ],
+)
+def test_hyphen_after_a_range(cluster, members, expected):
+    sql = f"SELECT array_join(regexp_extract_all('-.01[_ab', '[{members}]'), '')"
+    assert run_statement(cluster, sql).rows == [[expected]]
 
 
 @pytest.mark.parametrize(

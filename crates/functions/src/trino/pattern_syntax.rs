@@ -26,6 +26,8 @@ enum ClassState {
     Value,
     /// The hyphen of a range.
     Hyphen,
+    /// The end of a range.
+    RangeEnd,
 }
 
 /// Returns the pattern that has the meaning of `source` in the library. The result is its own translation.
@@ -112,6 +114,16 @@ fn write_class<'a>(
             Token::Plain('-') if state == ClassState::Value && !is_last => {
                 state = ClassState::Hyphen;
             }
+            // Between a range and a character, as in `[0-9-_]`, Joni reads that character instead.
+            Token::Plain('-')
+                if state == ClassState::RangeEnd
+                    && !is_last
+                    && let Some((Token::Plain(next) | Token::Escaped(next), _)) =
+                        split_token(text)
+                    && next != '-' =>
+            {
+                write_member(output, next);
+            }
             Token::Other(escape) => {
                 has_unicode |= !matches!(escape, r"\d" | r"\s" | r"\w");
                 *output += escape;
@@ -133,14 +145,14 @@ fn write_class<'a>(
                     _ => return Err(create_byte_error()),
                 };
                 write_range(output, start, char::MAX);
-                (state, has_bytes) = (ClassState::Start, true);
+                (state, has_bytes) = (ClassState::RangeEnd, true);
             }
             Token::Plain(value) | Token::Escaped(value) => {
                 has_unicode |= !value.is_ascii();
                 state = match (state, last_value) {
                     (ClassState::Hyphen, Token::Plain(start) | Token::Escaped(start)) => {
                         write_range(output, start, value);
-                        ClassState::Start
+                        ClassState::RangeEnd
                     }
                     (ClassState::Hyphen, _) => return Err(create_byte_error()),
                     _ => {

@@ -204,8 +204,15 @@ impl Partition<'_> {
             if is_end { compare(index, row).is_le() } else { compare(index, row).is_lt() }
         };
         let limits = (0..row_count).map(|row| {
-            while self.options.may_move_back && limit > 0 && !is_before(limit - 1, row) {
-                limit -= 1;
+            // Consecutive limits can be days apart in either direction, so this is a binary search.
+            if self.options.may_move_back {
+                let (mut low, mut high) = (0, row_count);
+                while low < high {
+                    let middle = low.midpoint(high);
+                    (low, high) =
+                        if is_before(middle, row) { (middle + 1, high) } else { (low, middle) };
+                }
+                return low;
             }
             while limit < row_count && is_before(limit, row) {
                 limit += 1;

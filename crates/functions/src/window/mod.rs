@@ -9,11 +9,12 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, UInt64Array};
+use arrow::buffer::NullBuffer;
 use arrow::compute::kernels::zip::zip;
-use arrow::compute::{SortOptions, and_not, cast, filter, is_null, take};
+use arrow::compute::{SortOptions, and_not, cast, concat, filter, is_null, take};
 use arrow::datatypes::{DataType, Field, FieldRef, Int64Type};
 use datafusion::common::{Result, ScalarValue, internal_err};
-use datafusion::logical_expr::expr::WindowFunction;
+use datafusion::logical_expr::expr::{NullTreatment, WindowFunction};
 use datafusion::logical_expr::function::{PartitionEvaluatorArgs, WindowUDFFieldArgs};
 use datafusion::logical_expr::{
     Expr, PartitionEvaluator, Signature, Volatility, WindowFrame, WindowFrameBound,
@@ -35,6 +36,8 @@ pub const POSITIONAL_FUNCTIONS: [&str; 6] =
 
 /// The arguments before those of the function to evaluate.
 const FRAME_ARGUMENT_COUNT: usize = 6;
+/// The number of results that are held as scalars, which are several times as large as in an array.
+const RESULT_CHUNK_LENGTH: usize = 8192;
 
 /// Returns the window function that evaluates any frame.
 pub fn create_function() -> Arc<WindowUDF> {
@@ -52,7 +55,12 @@ pub fn create_call(
     let (is_ascending, nulls_first) =
         params.order_by.first().map_or((true, false), |key| (key.asc, key.nulls_first));
     let keywords = options.list_keywords().join(",");
-    let description = lit(format!("{},{keywords},{is_ascending},{nulls_first}", fun.name()));
+    let ignores_nulls = params.null_treatment.take() == Some(NullTreatment::IgnoreNulls);
+    let description =
+        format!("{},{keywords},{is_ascending},{nulls_first},{ignores_nulls}", fun.name());
+    // DataFusion repeats a literal for each row, which takes one byte in a dictionary.
+    let description =
+        lit(ScalarValue::Dictionary(DataType::Int8.into(), Box::new(description.into())));
     let condition = params.filter.take().map_or(lit(true), |condition| *condition);
     let type_marker = crate::kernel::create_type_marker(return_type)?;
     params.args.splice(0..0, [type_marker, description, condition].into_iter().chain(bounds));
@@ -121,9 +129,10 @@ impl PartitionEvaluator for Evaluator {
         if peers.is_empty() {
             return Ok(Arc::clone(type_marker));
         }
-        let description = description.as_string::<i32>().value(0);
-        let Some([name, keywords @ .., is_ascending, nulls_first]) =
-            description.split(',').collect_array::<7>()
+        let description = ScalarValue::try_from_array(description, 0)?;
+        let description = description.try_as_str().flatten().unwrap_or_default();
+        let Some([name, keywords @ .., is_ascending, nulls_first, ignores_nulls]) =
+            description.split(',').collect_array::<8>()
         else {
             return internal_err!("pg.window cannot evaluate {description:?}");
         };
@@ -136,18 +145,24 @@ impl PartitionEvaluator for Evaluator {
             bounds: [start, end],
         };
         let frames = partition.list_frames()?;
+        let nulls = arguments.first().filter(|_| ignores_nulls == "true");
+        let candidates = CandidateRows::new(nulls.and_then(|it| it.logical_nulls()));
         let results = match (name, arguments) {
-            ("lag" | "lead", [values, rest @ ..]) => shift_values(values, rest, name == "lead"),
+            ("lag" | "lead", [values, rest @ ..]) => {
+                shift_values(values, rest, name == "lead", &candidates)
+            }
             ("ntile", [counts]) => assign_tiles(counts.as_primitive()),
-            ("first_value", [values]) => take_rows(values, frames.map(|it| Ok(find_row(it, 0)))),
+            ("first_value", [values]) => {
+                take_rows(values, frames.map(|it| Ok(candidates.find_row(it, 0))))
+            }
             ("last_value", [values]) => {
-                take_rows(values, frames.map(|it| Ok(it.into_iter().flatten().next_back())))
+                take_rows(values, frames.map(|it| Ok(candidates.find_last_row(it))))
             }
             ("nth_value", [values, positions]) => {
                 let rows =
                     frames.zip(positions.as_primitive::<Int64Type>()).map(|(frame, position)| {
                         let position = position.map(|it| expect_positive(name, it)).transpose()?;
-                        Ok(position.and_then(|position| find_row(frame, position - 1)))
+                        Ok(position.and_then(|position| candidates.find_row(frame, position - 1)))
                     });
                 take_rows(values, rows)
             }
@@ -168,10 +183,47 @@ impl PartitionEvaluator for Evaluator {
     }
 }
 
-/// Returns the row at `index` in `frame`.
-fn find_row(frame: FrameRows, index: usize) -> Option<usize> {
-    let [before, current, after] = frame;
-    before.chain(current).chain(after).nth(index)
+/// The rows that a positional function counts: all, or with `IGNORE NULLS` those that have a value.
+struct CandidateRows {
+    /// In ascending order. `None` means all rows.
+    rows: Option<Vec<usize>>,
+}
+
+impl CandidateRows {
+    fn new(ignored_nulls: Option<NullBuffer>) -> Self {
+        Self { rows: ignored_nulls.map(|it| it.valid_indices().collect()) }
+    }
+
+    /// Returns the ranks, among all candidates, of those in `frame`.
+    fn list_ranks(&self, frame: FrameRows) -> impl DoubleEndedIterator<Item = usize> {
+        let count_before =
+            |row| self.rows.as_ref().map_or(row, |rows| rows.partition_point(|it| *it < row));
+        let [before, current, after] = frame.map(|it| count_before(it.start)..count_before(it.end));
+        before.chain(current).chain(after)
+    }
+
+    fn get_row(&self, rank: usize) -> usize {
+        self.rows.as_ref().map_or(rank, |rows| rows[rank])
+    }
+
+    /// Returns the candidate at `index` in `frame`.
+    fn find_row(&self, frame: FrameRows, index: usize) -> Option<usize> {
+        self.list_ranks(frame).nth(index).map(|rank| self.get_row(rank))
+    }
+
+    fn find_last_row(&self, frame: FrameRows) -> Option<usize> {
+        self.list_ranks(frame).next_back().map(|rank| self.get_row(rank))
+    }
+
+    /// Returns the candidate that is `offset` candidates after `row`, among `row_count` rows.
+    fn shift_row(&self, row: usize, offset: i64, row_count: usize) -> Option<usize> {
+        let Some(index) = (offset.unsigned_abs() as usize).checked_sub(1) else { return Some(row) };
+        let rank = match offset > 0 {
+            true => self.list_ranks([row + 1..row_count, 0..0, 0..0]).nth(index),
+            false => self.list_ranks([0..row, 0..0, 0..0]).nth_back(index),
+        };
+        rank.map(|rank| self.get_row(rank))
+    }
 }
 
 fn take_rows(
@@ -183,14 +235,19 @@ fn take_rows(
 }
 
 /// Evaluates `lag` or `lead`. `options` holds the offsets and the defaults, if the call has them.
-fn shift_values(values: &ArrayRef, options: &[ArrayRef], is_forward: bool) -> Result<ArrayRef> {
+fn shift_values(
+    values: &ArrayRef,
+    options: &[ArrayRef],
+    is_forward: bool,
+    candidates: &CandidateRows,
+) -> Result<ArrayRef> {
     let offsets = match options.first() {
         Some(offsets) => offsets.as_primitive().clone(),
         None => Int64Array::from_value(1, values.len()),
     };
-    let indices = offsets.iter().zip(0_u64..).map(|(offset, row)| {
+    let indices = offsets.iter().zip(0..).map(|(offset, row)| {
         let offset = if is_forward { offset? } else { offset?.checked_neg()? };
-        row.checked_add_signed(offset).filter(|index| *index < values.len() as u64)
+        candidates.shift_row(row, offset, values.len()).map(|row| row as u64)
     });
     let indices: UInt64Array = indices.collect();
     let shifted = take(values, &indices, None)?;
@@ -239,13 +296,22 @@ fn aggregate_frames(
     }
     let create_queue =
         || (MovingFrame::from_arguments(function, exprs, &arguments, return_type), 0..0);
-    let mut queues = [(); 3].map(|()| create_queue());
+    // A queue only advances, so a limit that moves back takes another one. Each part of the frame
+    // needs about as many queues as there are lengths of a month at one instant. The last is current.
+    let mut pools = [(); 3].map(|()| vec![create_queue()]);
     let results = frames.map(|frame| {
-        for ((queue, held_rows), rows) in queues.iter_mut().zip(frame) {
+        for (pool, rows) in pools.iter_mut().zip(frame) {
             let rows = indices[rows.start]..indices[rows.end];
-            if rows.start < held_rows.start || rows.end < held_rows.end {
-                (*queue, *held_rows) = create_queue();
+            let nearest = (pool.iter().map(|(_, held_rows)| held_rows).enumerate())
+                .filter(|(_, it)| it.start <= rows.start && it.end <= rows.end)
+                .max_by_key(|(_, it)| it.start + it.end);
+            let nearest_index = nearest.map_or(pool.len(), |(index, _)| index);
+            if nearest_index == pool.len() {
+                pool.push(create_queue());
             }
+            let last_index = pool.len() - 1;
+            pool.swap(nearest_index, last_index);
+            let (queue, held_rows) = &mut pool[last_index];
             queue.remove_rows(rows.start.min(held_rows.end).saturating_sub(held_rows.start))?;
             let new_rows = held_rows.end.max(rows.start)..rows.end;
             if !new_rows.is_empty() {
@@ -255,8 +321,12 @@ fn aggregate_frames(
             }
             *held_rows = rows;
         }
-        let [(before, _), (current, _), (after, _)] = &queues;
+        let [before, current, after] = pools.each_ref().map(|pool| &pool[pool.len() - 1].0);
         before.evaluate_with(&[current, after])
     });
-    ScalarValue::iter_to_array(results.collect::<Result<Vec<_>>>()?)
+    let chunks = results.chunks(RESULT_CHUNK_LENGTH);
+    let arrays: Vec<_> = (chunks.into_iter())
+        .map(|chunk| ScalarValue::iter_to_array(chunk.collect::<Result<Vec<_>>>()?))
+        .try_collect()?;
+    Ok(concat(&arrays.iter().map(AsRef::as_ref).collect_vec())?)
 }

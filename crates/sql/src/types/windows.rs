@@ -278,7 +278,10 @@ impl Window {
         if self.streamed_frame.is_some() {
             params.window_frame.regularize_order_bys(&mut params.order_by)?;
             return Ok(attach_type(WindowFunction { fun, params }.into(), data_type));
-        } else if call.is_distinct || call.null_treatment == Some(NullTreatment::IgnoreNulls) {
+        } else if call.is_distinct
+            || call.null_treatment == Some(NullTreatment::IgnoreNulls)
+                && !window::POSITIONAL_FUNCTIONS.contains(&fun.name())
+        {
             let message =
                 "DISTINCT and IGNORE NULLS are not supported with this frame or these arguments";
             return Err(wrap_error(ErrorKind::Unsupported, message));
