@@ -26,3 +26,8 @@ It catches K117's two planted bugs, D1 and D2 within six seeds each. "An unknown
 **Fix.** The recorded hash also covers the SQL and its parameters, so another statement commits.
 
 **Test.** `test_key_of_another_ledger_does_not_discard_other_sql`.
+
+## A planted bug was deleted
+
+A reviewer (a model) found "steps that replace expired ones delete files" missing from the planted bugs. It is restored: the simulator catches it at seed 7,540, despite the later read of the table.
+`crates/ledger/src/tests/write_steps.rs` also tests `is_write_step_original` directly.

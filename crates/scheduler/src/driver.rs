@@ -82,7 +82,9 @@ impl Driver {
         let Submission { header, graph, planning_time, .. } = submission;
         let class = header.priority.class.get_name();
         metrics::counter!("shoal_queries_driven_total", "class" => class).increment(1);
-        let dispatcher = Dispatcher::new(context, &header, graph);
+        let mut dispatcher = Dispatcher::new(context, &header, graph);
+        dispatcher
+            .set_probation(is_provisional && header.priority.class == WorkloadClass::Dashboard);
         let mut driver =
             Self::new(context, header, Epoch::create_first(context.node_id), dispatcher);
         driver.is_provisional = is_provisional;

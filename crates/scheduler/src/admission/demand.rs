@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 const ARRIVAL_TIME_CONSTANT: Duration = Duration::from_secs(10);
 
 /// A sum whose terms decay exponentially.
+#[derive(Clone, Copy)]
 pub(super) struct DecayingSum {
     time_constant: Duration,
     state: Option<(f64, Instant)>,

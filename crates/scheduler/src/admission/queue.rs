@@ -7,13 +7,14 @@ use std::time::{Duration, Instant};
 
 use shoal_core::{Error, ErrorKind, NodeId, Priority, QueryId, Result, UserKey, WorkloadClass};
 
+use super::arrivals::RecentArrivals;
 use super::demand::{DecayingSum, Demand};
 use super::late_budget::{LateBudget, LateQuery};
 use super::probation::{DEADLINE_SHARE, SATURATED_BUSY_SHARE, report_late_query};
 use super::waiting::WaitingQueries;
 use crate::context::Context;
 use crate::costs::{Work, compute_yield_seconds};
-use crate::message::QueryLabel;
+use crate::message::{Accounting, QueryLabel};
 use crate::options::DEFAULT_OBJECTIVE;
 
 /// A dashboard query starts if it would wait for the threads for under this share of the objective.
@@ -62,7 +63,7 @@ pub(crate) struct QueryQueue {
     pub(crate) waiting: WaitingQueries,
     /// The number of entries that were ever added.
     pub(super) arrival_count: u64,
-    recent_arrivals: DecayingSum,
+    recent_arrivals: RecentArrivals,
     late_budget: LateBudget,
     /// The time for which this node has had batches of the class, as a share of its threads.
     busy_seconds: DecayingSum,
@@ -153,7 +154,7 @@ impl QueryQueue {
             demand: Demand::default(),
             waiting: WaitingQueries::new(context.options.dashboard_latency_objective),
             arrival_count: 0,
-            recent_arrivals: DecayingSum::default(),
+            recent_arrivals: RecentArrivals::default(),
             late_budget: LateBudget::new(context.now),
             busy_seconds: DecayingSum::new(OCCUPANCY_TIME_CONSTANT),
             competing_share: 0.0,
@@ -186,10 +187,15 @@ impl QueryQueue {
             served_seconds: 0.0,
             stall_time: Duration::ZERO,
         };
+        if self.entries.is_empty() {
+            // A dashboard that refreshes sooner has finished before the deadline of a probation.
+            let min_idle_seconds = DEADLINE_SHARE * self.objective_seconds;
+            self.recent_arrivals.end_burst(now, min_idle_seconds, MIN_QUERY_LIMIT);
+        }
         self.entries.insert(id, entry);
         self.arrival_count += 1;
         self.late_budget.record_arrival(now);
-        self.recent_arrivals.add_term(now, 1.0);
+        self.recent_arrivals.record_arrival(now);
     }
 
     /// Adds a query of this node that has waited for admission `since` then.
@@ -286,7 +292,8 @@ impl QueryQueue {
 
     /// Returns whether more than one dashboard's queries have arrived in about the last 10 s.
     pub(super) fn is_shared(&self, now: Instant) -> bool {
-        self.recent_arrivals.get_value(now).max(self.entries.len() as f64) > MIN_QUERY_LIMIT as f64
+        self.recent_arrivals.count_queries(now).max(self.entries.len() as f64)
+            > MIN_QUERY_LIMIT as f64
     }
 
     pub(super) fn is_heavy(&self, total_seconds: f64) -> bool {
@@ -482,6 +489,7 @@ impl QueryQueue {
     }
 
     /// The same from the estimates of the unfinished queries, for one that cannot be refused later.
+    /// Those with a probation fill the queue up to the measured wait, and count only through that.
     fn predict_dashboard_wait(&self, now: Instant, own_seconds: f64) -> f64 {
         let own_yield_seconds = compute_yield_seconds(own_seconds);
         let estimate_delay = |entry: &Entry| {
@@ -499,7 +507,12 @@ impl QueryQueue {
             (service.unwrap_or_default().as_secs_f64() - entry.served_seconds)
                 .clamp(min_seconds, remaining_seconds)
         };
-        let backlog_seconds: f64 = self.entries.values().map(estimate_delay).sum();
+        let backlog_seconds: f64 = self
+            .entries
+            .values()
+            .filter(|it| it.label.accounting == Accounting::Estimated)
+            .map(estimate_delay)
+            .sum();
         ESTIMATE_SAFETY_FACTOR * backlog_seconds
             + match self.is_overloaded(now) {
                 true => CONTENTION_FACTOR * own_seconds + self.compute_own_yield(own_seconds),

@@ -48,7 +48,9 @@ impl TestNode {
     fn add_query(&mut self, class: WorkloadClass, user_id: u64, millis: u64) {
         let work = Work { input_bytes: millis, ..Work::default() };
         let yield_seconds = compute_yield_seconds(millis as f64 / 1e3) as f32;
-        let label = QueryLabel { work, yield_seconds, ..create_label(class, 0, user_id) };
+        let accounting = Accounting::from_probation(self.is_refusable);
+        let label =
+            QueryLabel { work, yield_seconds, accounting, ..create_label(class, 0, user_id) };
         let id = QueryId(self.admitted.len() as u128);
         self.queues[class as usize].add_query(&self.context, id, label, self.context.node_id);
         self.admitted.push(id);
@@ -278,6 +280,61 @@ fn heavy_shape_gets_a_turn_in_a_queue_that_light_ones_keep_full() {
     queues[0].finish_query(context, QueryId(0));
     node.fill_dashboard_queue(20);
     assert!(!node.is_admitted(&request, work));
+}
+
+#[test]
+fn keyed_queries_start_behind_a_backlog_of_refusable_ones() {
+    let mut node = TestNode { is_refusable: true, ..TestNode::new() };
+    (0..10).for_each(|_| node.add_query(Dashboard, 0, 100));
+    node.queues[0].record_refusal(&node.context, None);
+    node.context.now += Duration::from_secs(1);
+    node.context.loads.local_wait_seconds = 0.3;
+    node.is_refusable = false;
+    assert!([100, 2].map(|millis| node.fill_dashboard_queue(millis)).iter().all(|it| *it > 0));
+}
+
+/// A known bug: queries start up to the wait at which their probation refuses them.
+#[test]
+#[should_panic(expected = "the refusal is late")]
+fn refusable_query_is_refused_at_once_in_a_lasting_overload() {
+    let mut node = TestNode { is_refusable: true, ..TestNode::new() };
+    (0..300).for_each(|_| _ = node.fill_dashboard_queue(20));
+    node.finish_dashboards_after(0);
+    (0..20).for_each(|_| node.add_query(Dashboard, 0, 20));
+    node.context.loads.local_wait_seconds = 1.0;
+    let request = AdmissionRequest { class: Dashboard, user: UserKey::default() };
+    if node.is_admitted(&request, Work { input_bytes: 2, ..Work::default() }) {
+        let probation = node.start_probation(30);
+        let usage = Usage { is_waiting: true, ..LIGHT };
+        assert_ne!(node.review_after(probation, 1400, usage), "53000", "the refusal is late");
+    }
+}
+
+/// A known bug: a shape names no table, and an unfinished query overrides its estimate.
+#[test]
+#[should_panic(expected = "the lookup is refused")]
+fn keyed_lookup_starts_beside_one_heavy_query_of_its_shape() {
+    let mut node = TestNode::new();
+    node.fill_dashboard_queue(5);
+    node.finish_dashboards_after(1);
+    node.context.now += Duration::from_secs(7);
+    let work = Work { input_bytes: 50, ..Work::default() };
+    let label = QueryLabel { work, measured_seconds: 20.0, ..create_label(Dashboard, 0, 0) };
+    node.queues[0].add_query(&node.context, QueryId(1000), label, node.context.node_id);
+    assert!(node.fill_dashboard_queue(5) > 0, "the lookup is refused");
+}
+
+#[test]
+fn only_dashboard_is_accepted_on_each_refresh() {
+    let mut node = TestNode::new();
+    for _ in 0..3 {
+        (0..12).for_each(|_| node.add_query(Dashboard, 0, 400));
+        node.finish_dashboards_after(5);
+        node.context.now += Duration::from_secs(1);
+    }
+    let probation = node.start_probation(11);
+    let usage = Usage { is_waiting: true, ..LIGHT };
+    assert_eq!(node.review_after(probation, 2800, usage), "accept");
 }
 
 #[test]
