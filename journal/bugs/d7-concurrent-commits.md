@@ -34,3 +34,5 @@ request's latency, no trace remains. No file is deleted, so the table can be reg
 |---|---|---|---|
 | `TRUNCATE` and a replacement failed on a table with a missing manifest | They read all of the parent's manifests | A missing or undecodable manifest or list gets no entries. Java cannot notice the removal of its files | `test_table_with_an_unreadable_manifest_is_replaced` |
 | `TRUNCATE` took about 85 times a manifest's size in memory | All entries were decoded at once | One block and one entry at a time, on a blocking thread. The new entries have no column statistics. Four encoded manifests are still held outside the memory limit | `writes/test_large_manifests.py` |
+
+**Removed entries have empty statistics.** A tester (a model) found that PyIceberg's `inspect.entries()` failed on null ones after `TRUNCATE`. `test_truncate_lists_the_files_that_it_removes` covers it.

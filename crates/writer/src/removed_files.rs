@@ -130,10 +130,11 @@ fn mark_deleted(entry: &mut Avro, snapshot_id: i64, manifest_sequence_number: i6
 fn remove_statistics(file: &mut [(String, Avro)]) {
     for (name, value) in file {
         if STATISTICS_FIELDS.contains(&name.as_str())
-            && let Avro::Union(index, it) = value
-            && **it != Avro::Null
+            && let Avro::Union(_, it) = value
+            && let Avro::Array(entries) = &mut **it
         {
-            *value = Avro::Union(1 - *index, Avro::Null.into());
+            // PyIceberg's `entries` table fails on a null map.
+            entries.clear();
         }
     }
 }

@@ -159,6 +159,7 @@ def test_truncate_lists_the_files_that_it_removes(cluster, connection, table):
     manifests = snapshot.manifests(loaded.io)
     entries = [entry for it in manifests for entry in it.fetch_manifest_entry(loaded.io, False)]
     assert {it.data_file.file_path for it in entries} == paths
+    assert loaded.inspect.entries().num_rows == 2
     assert sorted((it.status, it.snapshot_id, it.sequence_number) for it in entries) == [
         (ManifestEntryStatus.DELETED, snapshot.snapshot_id, number) for number in (1, 2)
     ]

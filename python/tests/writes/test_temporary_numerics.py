@@ -1,6 +1,9 @@
 """Only a column reference or a cast gives a temporary table's `numeric` a fixed scale."""
 
+from decimal import Decimal
+
 import pytest
+from psycopg.errors import NumericValueOutOfRange
 
 from writes.test_temporary_objects import fetch_rows
 
@@ -53,3 +56,26 @@ def test_copy_has_the_greatest_scale_of_the_values(
     connection.execute(f"CREATE OR REPLACE TABLE db.totals AS SELECT {select_list} FROM t")
     rows = fetch_rows(connection, "SELECT DISTINCT n FROM db.totals ORDER BY 1")
     assert [str(it) for (it,) in rows] == expected
+
+
+def test_default_of_lag_keeps_its_decimal_places(connection):
+    connection.execute("CREATE TEMP TABLE sums AS SELECT sum(n) FROM (VALUES (5::bigint)) v (n)")
+    connection.execute("CREATE TABLE db.lagged AS SELECT lag(sum, 1, 0.25) OVER () FROM sums")
+    assert fetch_rows(connection, "TABLE db.lagged") == [(Decimal("0.25"),)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a numeric is a double there")
+def test_computed_column_is_exact_in_trinos_dialect(connection):
+    value = 2**53 + 1
+    connection.execute(f"CREATE TEMP TABLE exact AS SELECT sum(n) FROM (VALUES ({value})) v (n)")
+    connection.execute("SET shoal.dialect = 'trino'")
+    assert fetch_rows(connection, "SELECT * FROM exact") == [(Decimal(value),)]
+
+
+@pytest.mark.xfail(strict=True, raises=NumericValueOutOfRange, reason="the cast is not seen")
+def test_cast_after_a_wildcard_fixes_the_scale(connection):
+    connection.execute(
+        "CREATE TABLE db.cast_last AS SELECT *, n::numeric(9, 2) AS price FROM (VALUES (1)) v (n)"
+    )
+    connection.execute("INSERT INTO db.cast_last VALUES (2, 12.345)")
+    assert fetch_rows(connection, "SELECT max(price) FROM db.cast_last") == [(Decimal("12.35"),)]

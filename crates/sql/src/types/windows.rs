@@ -15,12 +15,14 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 use shoal_core::ErrorKind;
+use shoal_functions::decimals::DEFAULT_ARROW_SCALE;
 use shoal_functions::error::wrap_error;
 use shoal_functions::window::{self, BoundKind, Exclusion, FrameOptions};
 
 use super::aggregate_call::attach_type;
 use super::bound::apply_signature;
 use super::keys::{WIDE_INTEGER, extract_key, get_sort_key};
+use super::numeric::set_arrow_scale;
 use super::{
     AggregateCall, Bound, INTERVAL, Kind, SortKey, TIMESTAMP, Typer, create_case,
     create_signature_error, is_constant,
@@ -230,6 +232,10 @@ impl Typer {
             let common = self.find_common_type(&[value, default], call.name)?;
             (*value, *default) =
                 (self.coerce(value.clone(), &common)?, self.coerce(default.clone(), &common)?);
+            // The result inherits the metadata of `value`, whose scale may not hold `default`.
+            if value.get_kind() == Kind::Numeric {
+                *value = set_arrow_scale(value.clone(), DEFAULT_ARROW_SCALE);
+            }
             window.streamed_frame.take_if(|_| !is_constant(&default.expr));
         }
         if let Some(count) = arguments.get_mut(usize::from(call.name != "ntile")) {

@@ -101,10 +101,13 @@ pub(crate) fn get_numeric_key(value: Expr) -> Result<Expr> {
 
 /// Records in the metadata of the [`NUMERIC`] result `column` which scale Arrow clients get.
 pub(super) fn declare_arrow_scale(column: Bound) -> Bound {
-    let scale = DigitLimits::from_type(&column.sql_type).scale;
-    if scale == DEFAULT_ARROW_SCALE {
-        return column;
+    match DigitLimits::from_type(&column.sql_type).scale {
+        DEFAULT_ARROW_SCALE => column,
+        scale => set_arrow_scale(column, scale),
     }
+}
+
+pub(super) fn set_arrow_scale(column: Bound, scale: u8) -> Bound {
     let field = Field::new("", NUMERIC, true)
         .with_metadata([(ARROW_SCALE_KEY.to_owned(), scale.to_string())]);
     column.map_expr(|expr| Expr::Cast(Cast { expr: expr.into(), field: Arc::new(field) }))
