@@ -1,0 +1,7 @@
+# The target run after admission by measured cost
+
+## The question before the first set of machines
+
+Admission by measured cost (`54bd82ca`) has run only on eight cores, where a zone has one or two nodes. Does it keep the target load on time in zones of eight nodes,
+with slow nodes, and in an overload by panels that nothing was tuned to? The answer directs the work on admission and placement, so the run is early and short.
+The smallest cluster that answers it is the target's own.
