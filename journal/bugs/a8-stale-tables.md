@@ -17,5 +17,4 @@
 **Cost.** A Delta lookup in a warehouse sends one more listing, and time travel another. An Iceberg table in a warehouse is checked for a Delta log every 10 s, and on a local disk at each lookup.
 In the Hadoop layout a lookup sends one more request for each 900 manifests whose names start with a digit.
 
-**Still open (K25).** A node that was down while all others learnt of a corrupt file, and then stopped, keeps its damaged values in its disk cache. No fix was built. One needs either the
-damaged files in the ledger, or each cached file's entity tag and a request for it after each restart. `test_disk_cache_of_a_stopped_node_does_not_outlive_a_repair` is expected to fail.
+K25 has [its own entry](k25-disk-cache-after-repair.md).

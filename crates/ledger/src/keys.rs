@@ -32,6 +32,8 @@ pub(crate) const DELETIONS: &str = "deletions";
 pub(crate) const CLOCK_STEPS: &str = "clock-steps";
 /// Empty objects named after column IDs, in one directory for each table and masked name.
 pub(crate) const MASKED_COLUMNS: &str = "masked-columns";
+/// Empty objects named after the hashes of the URLs of the lake's files that have proved corrupt.
+pub(crate) const DAMAGED_FILES: &str = "damaged-files";
 /// An empty object for each Flight SQL session that has had a state, named after its ID.
 pub(crate) const SESSIONS: &str = "sessions";
 /// Manifests, in one directory for each [`Period`]. Earlier formats have 16, with their files too.
@@ -185,7 +187,7 @@ pub(crate) fn is_ledger_object(ListEntry { key, size_bytes, .. }: &ListEntry) ->
         }
         [CLOCK_STEPS, _] => *size_bytes == 0 && parse_clock_step(key).is_some(),
         [DELETIONS, _] => *size_bytes == 0 && parse_deletion_mark(key).is_some(),
-        [CHALLENGES, nonce] => *size_bytes == 0 && nonce.parse::<u128>().is_ok(),
+        [CHALLENGES | DAMAGED_FILES, number] => *size_bytes == 0 && number.parse::<u128>().is_ok(),
         [MASKED_COLUMNS, _, column_id] => *size_bytes == 0 && column_id.parse::<u64>().is_ok(),
         // Any suffix counts, so that the objects of later features expire too.
         [RESULTS | FILES, directory, name] if directory.len() > 1 => {

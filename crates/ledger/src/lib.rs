@@ -14,6 +14,7 @@
 mod clock;
 mod codec;
 mod collection;
+mod damaged_files;
 mod deletion_marks;
 mod expired_queries;
 mod file_budget;

@@ -47,7 +47,7 @@ use crate::monitoring::inspector::NodeInspector;
 use crate::monitoring::sampling::ResourceSampler;
 use crate::monitoring::system_tables::{create_system_tables, format_query_log_url};
 use crate::peers::columns::ColumnClient;
-use crate::peers::damaged_files::broadcast_epochs;
+use crate::peers::damaged_files::{broadcast_epochs, load_damaged_files, record_damaged_files};
 use crate::peers::fetch::FetchClient;
 use crate::peers::requests::{BackendPeers, RequestRouter};
 use crate::peers::result_index::IndexClient;
@@ -169,7 +169,11 @@ impl Node {
         let catalog = Arc::new(catalog);
         resolve_dotted_grants(&catalog, &options.catalog_names).await;
         catalog.set_peers(Arc::new(LookupClient { node_id: id, cluster: cluster.clone() }));
-        let scan = create_scan_context(&options, storage.clone(), catalog.get_damaged_files());
+        let scan =
+            create_scan_context(&options, storage.clone(), catalog.get_damaged_files(), cluster_id);
+        if options.get_disk_cache_directory().is_some() {
+            load_damaged_files(&scan, &ledger).await?;
+        }
         let executor = create_executor(id, &options, scan.clone(), &cluster, Arc::clone(&ledger))?;
         let upload_runtime = analyst_threads.get_handle().clone();
         let writer = Writer::new(
@@ -310,6 +314,7 @@ impl Node {
 
         let mut tasks = JoinSet::new();
         tasks.spawn(broadcast_epochs(catalog.get_damaged_files(), cluster.clone()).map(Ok));
+        tasks.spawn(record_damaged_files(catalog.get_damaged_files(), ledger.clone()).map(Ok));
         tasks.spawn_on(control_loop.run(cluster_events).map(Ok), control_thread.get_handle());
         let failure_control = control.clone();
         let fail_query = move |query: RunningQuery, error| {
@@ -519,10 +524,11 @@ fn create_scan_context(
     options: &NodeOptions,
     storage: Storage,
     damaged_files: Arc<DamagedFiles>,
+    cluster_id: u64,
 ) -> Arc<ScanContext> {
     let mut disk_cache = None;
     if let Some(directory) = options.get_disk_cache_directory() {
-        disk_cache = DiskCache::open(&directory, options.disk_cache_bytes)
+        disk_cache = DiskCache::open(&directory, options.disk_cache_bytes, cluster_id)
             .inspect_err(|error| tracing::warn!(?directory, %error, "the disk cache is off"))
             .ok();
     }

@@ -1,7 +1,7 @@
 """What a manifest's counts, sizes and bounds prove, and the faults that leave no trace."""
 
 import struct
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from decimal import Decimal
 
@@ -13,6 +13,7 @@ from psycopg.errors import DataCorrupted, InvalidParameterValue
 from pyiceberg.io.pyarrow import parquet_file_to_data_file
 
 from shoal_check.cluster import run_cluster
+from support.nodes import wait_until
 from tables.test_inexact_bounds import append_file
 from tables.test_table_consistency import cut_after_avro_header, get_path
 from tables.test_undetectable_input import publish_with_fixed_times
@@ -145,32 +146,45 @@ def test_time_of_a_rollback_without_a_trace_selects_no_other_snapshot(warehouse)
     assert_rows_or_refusal(warehouse, sql, [(1,)])
 
 
-@mark_known_bug("K25: no running node remembers the damage")
-def test_disk_cache_of_a_stopped_node_does_not_outlive_a_repair(warehouse, tmp_path):
-    amount = 0x1111111111111111
+@pytest.mark.parametrize("is_ledger_kept", [True, False])
+def test_disk_cache_of_a_stopped_node_does_not_outlive_a_repair(
+    warehouse, tmp_path, is_ledger_kept
+):
+    amount, name = 0x1111111111111111, f"offline_{is_ledger_kept}".lower()
     path = warehouse.write_file(
-        "db/offline/data/a.parquet", {"amount": [amount], "note": ["a"]}, write_statistics=False
+        f"db/{name}/data/a.parquet", {"amount": [amount], "note": ["a"]}, write_statistics=False
     )
-    table = warehouse.create_table("offline", pq.read_schema(path))
+    table = warehouse.create_table(name, pq.read_schema(path))
     table.add_files([path.as_uri()])
     warehouse.publish_table(table)
     backup, note = path.read_bytes(), pq.read_metadata(path).row_group(0).column(1)
     damaged = bytearray(backup.replace(b"\x11" * 8, b"\x12" * 8, 1))
     damaged[note.dictionary_page_offset : note.dictionary_page_offset + 8] = b"\xff" * 8
     path.write_bytes(damaged)
+    ledger = tmp_path / "ledger"
+    ledger.mkdir()
 
-    def read_amounts_with_disk_cache() -> list[tuple]:
-        options = {"node_count": 1, "node_arguments": [f"--cache-dir={tmp_path}"]}
+    @contextmanager
+    def connect_to_new_node(*arguments: str):
+        options = {"node_count": 1, "ledger_url": ledger.as_uri() if is_ledger_kept else None}
         with (
-            run_cluster(warehouse.directory.as_uri(), **options) as cluster,
+            run_cluster(
+                warehouse.directory.as_uri(), node_arguments=arguments, **options
+            ) as cluster,
             psycopg.connect(cluster.get_dsn(), autocommit=True) as connection,
         ):
-            return [
-                connection.execute("SELECT amount FROM db.offline").fetchone() for _ in range(5)
-            ]
+            yield connection
 
-    read_amounts_with_disk_cache()
-    with pytest.raises(DataCorrupted):
-        warehouse.run_query("SELECT note FROM db.offline")
+    def read_amounts_with_disk_cache() -> set[tuple]:
+        with connect_to_new_node(f"--cache-dir={tmp_path}/cache") as connection:
+            return {
+                connection.execute(f"SELECT amount FROM db.{name}").fetchone() for _ in range(5)
+            }
+
+    assert read_amounts_with_disk_cache() == {(0x1212121212121212,)}
+    with connect_to_new_node() as connection:
+        with pytest.raises(DataCorrupted):
+            connection.execute(f"SELECT note FROM db.{name}")
+        wait_until(lambda: not is_ledger_kept or any(ledger.glob("damaged-files/*[0-9]")))
     path.write_bytes(backup)
-    assert set(read_amounts_with_disk_cache()) == {(amount,)}
+    assert read_amounts_with_disk_cache() == {(amount,)}

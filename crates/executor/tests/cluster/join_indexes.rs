@@ -217,7 +217,7 @@ async fn one_to_many_index_waits_for_a_second_query_and_groups_are_broadcast() {
 #[tokio::test]
 async fn evicted_indexes_and_joined_columns_are_read_from_disk() {
     let (directory, tables) = (TempDir::new().unwrap(), create_tables());
-    let disk_cache = DiskCache::open(directory.path(), 1 << 30).unwrap();
+    let disk_cache = DiskCache::open(directory.path(), 1 << 30, 0).unwrap();
     let mut cluster = Cluster::start_with_disk_cache(1 << 30, Some(disk_cache));
     let options = SplitOptions {
         join_indexes: JoinIndexes::Forced,

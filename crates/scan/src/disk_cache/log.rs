@@ -35,6 +35,8 @@ const MAX_GAP_BYTES: u32 = 32 << 10;
 const MAX_SPAN_BYTES: u32 = 1 << 20;
 /// The files of an earlier format would take the cache's space for good.
 const OBSOLETE_FILE_PREFIX: &str = "foyer-storage-";
+/// Holds the ID of the cluster that wrote the entries.
+const CLUSTER_FILE_NAME: &str = "cluster";
 
 /// Where the value of a key is.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -211,19 +213,33 @@ struct Output {
 
 impl LogWriter {
     /// Fills `index` from its directory. The log leaves half of the disk's free space to others.
-    pub(super) fn open(index: &mut LogIndex, limit_bytes: u64) -> io::Result<Self> {
+    /// It deletes the entries of another `cluster_id`.
+    pub(super) fn open(
+        index: &mut LogIndex,
+        limit_bytes: u64,
+        cluster_id: u64,
+    ) -> io::Result<Self> {
         fs::create_dir_all(&index.directory)?;
         let locked_directory = File::open(&index.directory)?;
         locked_directory.try_lock()?;
+        let (cluster_path, cluster_text) =
+            (index.directory.join(CLUSTER_FILE_NAME), format!("{cluster_id:016x}"));
+        let is_foreign = !fs::read_to_string(&cluster_path).is_ok_and(|it| it == cluster_text);
         let mut files = Vec::new();
         for entry in fs::read_dir(&index.directory)? {
             let entry = entry?;
             let name = entry.file_name().to_string_lossy().into_owned();
-            if let Some(number) = name.strip_suffix(".data").and_then(|it| it.parse::<u32>().ok()) {
-                files.push((number, entry.metadata()?.len()));
-            } else if name.starts_with(OBSOLETE_FILE_PREFIX) {
+            let parse_number = |suffix| name.strip_suffix(suffix)?.parse::<u32>().ok();
+            let is_log_file = parse_number(".data").or(parse_number(".index")).is_some();
+            if is_foreign && is_log_file || name.starts_with(OBSOLETE_FILE_PREFIX) {
                 fs::remove_file(entry.path())?;
+            } else if let Some(number) = parse_number(".data") {
+                files.push((number, entry.metadata()?.len()));
             }
+        }
+        if is_foreign {
+            locked_directory.sync_all()?;
+            fs::write(cluster_path, cluster_text)?;
         }
         files.sort_unstable();
         let used_bytes: u64 = files.iter().map(|file| file.1).sum();
@@ -356,7 +372,7 @@ mod tests {
     fn capacity_is_measured_again_for_each_file() {
         let directory = tempfile::tempdir().unwrap();
         let mut index = LogIndex::new(directory.path());
-        let mut writer = LogWriter::open(&mut index, u64::MAX).unwrap();
+        let mut writer = LogWriter::open(&mut index, u64::MAX, 0).unwrap();
         // As if the disk had been larger at start-up.
         writer.capacity_bytes = u64::MAX / 2;
         writer.append_entry(&index, 0, &[0]).unwrap();
@@ -370,8 +386,8 @@ mod tests {
         let (directory, mut buffer) = (tempfile::tempdir().unwrap(), Vec::new());
         for (limit_bytes, keys) in [(4 << 20, 0..100), (1 << 20, 0..0)] {
             let mut index = LogIndex::new(directory.path());
-            let mut writer = LogWriter::open(&mut index, limit_bytes).unwrap();
-            assert!(LogWriter::open(&mut index, limit_bytes).is_err());
+            let mut writer = LogWriter::open(&mut index, limit_bytes, 0).unwrap();
+            assert!(LogWriter::open(&mut index, limit_bytes, 0).is_err());
             keys.for_each(|key| writer.append_entry(&index, key, &[key as u8; 100_000]).unwrap());
             let files = fs::read_dir(&directory).unwrap();
             let used_bytes: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();

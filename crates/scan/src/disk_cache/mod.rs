@@ -124,10 +124,11 @@ impl DiskHandle {
 
 impl DiskCache {
     /// Opens or creates a cache of at most `limit_bytes` in `directory`. It leaves half of the
-    /// disk's free space to others.
-    pub fn open(directory: &Path, limit_bytes: u64) -> io::Result<Self> {
+    /// disk's free space to others. The entries of another `cluster_id` are deleted, because only
+    /// that cluster's ledger lists the files that have proved corrupt.
+    pub fn open(directory: &Path, limit_bytes: u64, cluster_id: u64) -> io::Result<Self> {
         let mut index = LogIndex::new(directory);
-        let log = LogWriter::open(&mut index, limit_bytes)?;
+        let log = LogWriter::open(&mut index, limit_bytes, cluster_id)?;
         let shared = Arc::new(Shared {
             index,
             queued_bytes: watch::Sender::new(0),

@@ -51,7 +51,7 @@ impl Fixture {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let storage = Storage::new(runtime.handle().clone());
         let recorder = PrometheusBuilder::new().build_recorder();
-        let disk_cache = disk_directory.map(|path| DiskCache::open(path, 128 << 20).unwrap());
+        let disk_cache = disk_directory.map(|path| DiskCache::open(path, 128 << 20, 0).unwrap());
         let create_context =
             || Arc::new(ScanContext::new(storage, cache_bytes).with_disk_cache(disk_cache));
         let context = metrics::with_local_recorder(&recorder, create_context);
