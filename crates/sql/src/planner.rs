@@ -1,5 +1,6 @@
 //! From a [`Query`] to its result schema or its physical plan.
 
+use std::borrow::Borrow;
 use std::convert::Infallible;
 use std::future::{poll_fn, ready};
 use std::sync::Arc;
@@ -55,8 +56,9 @@ pub struct PlannedQuery {
 /// Plans queries. All planners share one set of functions and rules.
 #[derive(Clone)]
 pub struct SqlPlanner {
-    state: &'static SessionState,
-    templates: Option<Arc<TemplateCache>>,
+    /// The type is erased because proving a logical plan `Sync` takes the compiler seconds, which it
+    /// would repeat for each `async_trait` method of every type that holds a planner.
+    templates: Option<Arc<dyn Borrow<TemplateCache> + Send + Sync>>,
 }
 
 impl Default for SqlPlanner {
@@ -68,13 +70,15 @@ impl Default for SqlPlanner {
 impl SqlPlanner {
     /// Creates a planner. The first call in a process builds the function registries.
     pub fn new() -> Self {
-        Self { state: get_shared_state(), templates: None }
+        get_shared_state();
+        Self { templates: None }
     }
 
     /// Makes the planner and its clones keep templates of optimised plans, up to `capacity_bytes`.
-    pub fn with_templates(self, capacity_bytes: u64) -> Self {
-        let templates = (capacity_bytes > 0).then(|| TemplateCache::new(capacity_bytes).into());
-        Self { templates, ..self }
+    pub fn with_templates(mut self, capacity_bytes: u64) -> Self {
+        self.templates =
+            (capacity_bytes > 0).then(|| Arc::new(TemplateCache::new(capacity_bytes)) as _);
+        self
     }
 
     /// Returns the types of the parameters and of the result, without optimising or pruning.
@@ -161,10 +165,10 @@ impl SqlPlanner {
             }
             // Each run of the optimiser numbers its generated columns from 1.
             let optimize = |plan: &LogicalPlan| self.create_query_state().optimize(plan);
-            let plan = match self.templates.as_ref().zip(parameterized) {
+            let plan = match self.templates.as_deref().map(Borrow::borrow).zip(parameterized) {
                 // The values decide whether a branch with such an error remains.
                 Some((templates, parameterized)) if !has_deferred_error => {
-                    templates.optimize_plan(&parameterized, optimize)
+                    TemplateCache::optimize_plan(templates, &parameterized, optimize)
                 }
                 _ => optimize(&plan),
             };
@@ -185,7 +189,7 @@ impl SqlPlanner {
     }
 
     fn create_query_state(&self) -> SessionState {
-        let mut state = self.state.clone();
+        let mut state = get_shared_state().clone();
         state.mark_start_execution();
         state
     }
@@ -206,8 +210,9 @@ impl SqlPlanner {
             let types = parameter_types.iter().cloned().map(Some).collect_vec();
             self.describe_pinned(session, query, &types, sources)?.schema
         } else {
-            let (plan, options) = (unnest_subqueries(bound.plan)?, self.state.config_options());
-            let plan = self.state.analyzer().execute_and_check(plan, options, |_, _| {})?;
+            let (plan, options) =
+                (unnest_subqueries(bound.plan)?, get_shared_state().config_options());
+            let plan = get_shared_state().analyzer().execute_and_check(plan, options, |_, _| {})?;
             name_result_columns(plan.schema().as_arrow(), &bound.columns)
         };
         Ok(Description {
