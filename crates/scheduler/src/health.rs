@@ -27,6 +27,8 @@ const THROTTLED_SECONDS: f32 = 0.007;
 /// A link is saturated at this share of its peak throughput, and at least at the next value.
 const SATURATION_SHARE: f64 = 0.25;
 const MIN_SATURATED_BYTES_PER_SECOND: f64 = 16e6;
+/// Transfers are counted when they end, so a shorter period would show more than the link can carry.
+const PEAK_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Resource {
@@ -71,7 +73,7 @@ impl Measurements {
 /// Tells a busy link from a slow one: both delay probes, but only the first does work meanwhile.
 pub(crate) struct Traffic {
     pub(crate) transferred_bytes: u64,
-    /// The time and the total of the last [`Self::update_peak`].
+    /// The time and the total of the last sample of the peak.
     last_sample: (Instant, u64),
     peak_bytes_per_second: f64,
 }
@@ -82,9 +84,9 @@ impl Traffic {
     }
 
     pub(crate) fn update_peak(&mut self, now: Instant) {
-        let (time, earlier_bytes) =
-            std::mem::replace(&mut self.last_sample, (now, self.transferred_bytes));
-        if now > time {
+        let (time, earlier_bytes) = self.last_sample;
+        if now >= time + PEAK_PERIOD {
+            self.last_sample = (now, self.transferred_bytes);
             let throughput = self.measure_throughput(earlier_bytes, now - time);
             self.peak_bytes_per_second = self.peak_bytes_per_second.max(throughput);
         }
@@ -105,6 +107,8 @@ impl Traffic {
 struct ProbeReply {
     peer: NodeId,
     round_trip_seconds: f32,
+    /// Whether that was over the limit at its time. The limit falls when congestion ends.
+    was_late: bool,
     measurements: Measurements,
 }
 
@@ -178,9 +182,11 @@ impl Health {
             count -= usize::from(is_excess);
             !is_excess
         });
+        let limit = self.compute_latency_limit(Resource::PeerLink);
         self.replies.push(ProbeReply {
             peer,
             round_trip_seconds: round_trip.as_secs_f32(),
+            was_late: round_trip > limit.mul_f32(RECOVERY_SHARE),
             measurements,
         });
         self.update_verdict(now);
@@ -217,7 +223,10 @@ impl Health {
     /// nodes at once, whereas a slow link delays every probe of one.
     fn find_evidence(&self, resource: Resource) -> f32 {
         match resource {
-            Resource::PeerLink => summarize_samples(self.list_round_trips(), 0),
+            Resource::PeerLink => {
+                let late_replies = self.replies.iter().take_while(|reply| reply.was_late);
+                summarize_samples(late_replies.map(|reply| reply.round_trip_seconds), 0)
+            }
             Resource::Cpu | Resource::StoreLink => self.measurements.0[resource as usize],
         }
     }

@@ -49,8 +49,13 @@ pub(crate) enum Subject {
 pub(crate) enum ToProber {
     /// Carries the time at which it was due, by the sender's uptime, and its traffic until then.
     Probe { due_after: Duration, transferred_bytes: u64 },
-    /// The reply to a probe.
-    ProbeReply { due_after: Duration, transferred_bytes: u64, measurements: Measurements },
+    /// The reply to a probe. If the sender `is_congested`, its own probes are late too.
+    ProbeReply {
+        due_after: Duration,
+        transferred_bytes: u64,
+        measurements: Measurements,
+        is_congested: bool,
+    },
     /// The sender is slow, draining or cut off from the store.
     Unavailable,
     /// The sender takes work, whatever was said before.
@@ -191,6 +196,8 @@ pub(crate) struct Renewal {
     pub(crate) is_loading: bool,
     /// Whether the worker's spill disk has stalled the attempt.
     pub(crate) is_blocked: bool,
+    /// The time for which the attempt has had a thread, if it has one now. Only a dashboard's is known.
+    pub(crate) run_time: Option<Duration>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -21,6 +21,8 @@ use crate::{Action, Mechanism};
 /// A healthy node stops probing this long after its last query, so an idle cluster is silent.
 const ACTIVE_PERIOD: Duration = Duration::from_secs(10);
 const MEAN_PEER_PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// A node that has had no timely reply for this long has had about two late ones in a row.
+const CONGESTION_TIMEOUT: Duration = Duration::from_millis(250);
 /// After a slow read the next probe starts at once.
 const STORE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_STORE_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -44,6 +46,8 @@ pub(crate) struct HealthProber {
     store_probe_bytes: u64,
     /// Unlike the samples of `health`, these include those on a saturated link.
     round_trips: SlidingWindow<Duration, 8>,
+    /// When a reply was last within the limit, or else when probing started.
+    timely_reply_at: Instant,
     started_at: Instant,
     active_until: Instant,
     next_peer_probe_at: Instant,
@@ -67,6 +71,7 @@ impl HealthProber {
             store_latency: Duration::ZERO,
             store_probe_bytes: 0,
             round_trips: SlidingWindow::default(),
+            timely_reply_at: now,
             started_at: now,
             active_until: now,
             next_peer_probe_at: now,
@@ -112,7 +117,7 @@ impl HealthProber {
         if !self.is_probing(context.now) {
             context.liveness = Liveness::default();
             self.isolation = Isolation::default();
-            self.next_peer_probe_at = context.now;
+            (self.next_peer_probe_at, self.timely_reply_at) = (context.now, context.now);
         }
         if context.options.is_enabled(Mechanism::Avoidance) && context.peers.get_member_count() > 1
         {
@@ -253,14 +258,21 @@ impl HealthProber {
                 let round_trip = find_percentile(self.round_trips.iter(), 40);
                 measurements.include_latency(Resource::PeerLink, round_trip.unwrap_or_default());
                 measurements.include_latency(Resource::StoreLink, self.store_latency);
-                let reply = ToProber::ProbeReply { due_after, transferred_bytes, measurements };
+                let is_congested =
+                    self.is_probing(now) && now > self.timely_reply_at + CONGESTION_TIMEOUT;
+                let reply = ToProber::ProbeReply {
+                    due_after,
+                    transferred_bytes,
+                    measurements,
+                    is_congested,
+                };
                 context.send_to_prober(from, reply);
                 // A partner in another group gets no notices.
                 if self.next_notice_at.is_some() {
                     context.send_to_prober(from, ToProber::Unavailable);
                 }
             }
-            ToProber::ProbeReply { due_after, transferred_bytes, measurements } => {
+            ToProber::ProbeReply { due_after, transferred_bytes, measurements, is_congested } => {
                 if !context.peers.is_in_local_zone(from) {
                     self.isolation.peers.record_answer();
                     if measurements.get_store_seconds() < MAX_STORE_PROBE_TIMEOUT.as_secs_f32() {
@@ -276,7 +288,11 @@ impl HealthProber {
                     (ROUND_TRIPS_PER_TIMEOUT * typical).min(MAX_CONGESTION_DELAY);
                 let is_late = round_trip > self.health.compute_latency_limit(Resource::PeerLink);
                 let is_busy = is_late && self.traffic.was_saturated(transferred_bytes, round_trip);
-                if !is_busy {
+                if !is_late {
+                    self.timely_reply_at = now;
+                }
+                // The peer's link explains a late reply as well as this node's would.
+                if !(is_busy || is_late && is_congested) {
                     self.health.record_reply(now, from, round_trip, measurements);
                 }
                 if is_busy || !is_late {

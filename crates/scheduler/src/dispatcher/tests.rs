@@ -213,7 +213,7 @@ fn waiting_consumer_restarts_only_if_its_holder_is_silent() {
             dispatcher.handle_renewals(
                 context,
                 worker,
-                vec![Renewal { attempt_id, is_loading: true, is_blocked: false }],
+                vec![Renewal { attempt_id, is_loading: true, is_blocked: false, run_time: None }],
             );
             if !is_silent {
                 dispatcher.mark_heard(holder);

@@ -10,7 +10,7 @@ mod stage;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use shoal_core::{
     AttemptId, AttemptKind, AttemptOutcome, Fingerprint, InputMode, InputOutputs, NodeId,
@@ -58,6 +58,8 @@ pub(crate) struct Lease {
     pub(crate) loading_at: Instant,
     /// See [`Renewal::is_blocked`].
     pub(crate) is_blocked: bool,
+    /// [`Renewal::run_time`] at `renewed_at`.
+    pub(crate) run_time: Option<Duration>,
 }
 
 impl LeaseTable {
@@ -150,6 +152,7 @@ impl LeaseTable {
             is_loading: false,
             loading_at: now,
             is_blocked: false,
+            run_time: None,
         };
         self.profile.record_grant(&lease);
         self.leases.insert(attempt_id, lease);
@@ -158,11 +161,12 @@ impl LeaseTable {
 
     /// Returns whether the attempt still has a lease, or has won.
     pub(crate) fn renew_lease(&mut self, now: Instant, renewal: Renewal) -> bool {
-        let Renewal { attempt_id, is_loading, is_blocked } = renewal;
+        let Renewal { attempt_id, is_loading, is_blocked, run_time } = renewal;
         let Some(lease) = self.leases.get_mut(&attempt_id) else {
             return self.stages.iter().any(|stage| stage.get_outputs().contains_key(&attempt_id));
         };
         (lease.renewed_at, lease.is_loading, lease.is_blocked) = (now, is_loading, is_blocked);
+        lease.run_time = run_time;
         if is_loading {
             (lease.batch.is_cold, lease.loading_at) = (true, now);
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use shoal_core::{OutputSummary, Stage, Tasks};
 
 use crate::costs::{CostModel, Work, measure_task};
-use crate::window::{SlidingWindow, find_median, find_percentile};
+use crate::window::{SlidingWindow, find_percentile};
 
 /// Assumed for a new shape: a filter and a partial aggregate over decoded bytes.
 const SCAN_NANOS_PER_BYTE: f64 = 1.0;
@@ -24,6 +24,8 @@ pub(super) struct Estimator {
     /// Whether `nanos_per_byte` has been measured, in this query or in another.
     is_calibrated: bool,
     nanos_per_byte: f64,
+    /// The ratio of the slower batches' rate to that.
+    rate_spread: f64,
     /// What reads, fetches and the wait for a thread typically add to the compute time.
     delay: Duration,
     /// How much more they add to the slower batches.
@@ -61,6 +63,7 @@ impl Estimator {
             samples: SlidingWindow::default(),
             is_calibrated: measured_rate.is_some(),
             nanos_per_byte: measured_rate.unwrap_or(default_rate),
+            rate_spread: 1.0,
             delay: Duration::ZERO,
             deviation: Duration::ZERO,
             finished_work: Work { input_bytes: 0, ..work },
@@ -79,8 +82,11 @@ impl Estimator {
         self.compute_time += compute_time;
         let nanos_per_byte = compute_time.as_nanos().max(1) as f64 / input_bytes as f64;
         self.samples.push(Sample { cost, nanos_per_byte, latency });
-        let rates = self.samples.iter().map(|sample| sample.nanos_per_byte);
-        self.nanos_per_byte = find_median(rates).unwrap_or(nanos_per_byte);
+        let [typical_rate, high_rate] = [50, 85].map(|percent| {
+            let rates = self.samples.iter().map(|sample| sample.nanos_per_byte);
+            find_percentile(rates, percent).unwrap_or(nanos_per_byte)
+        });
+        (self.nanos_per_byte, self.rate_spread) = (typical_rate, high_rate / typical_rate);
         self.is_calibrated = true;
 
         let [typical, long] = [50, 85].map(|percent| {
@@ -110,6 +116,11 @@ impl Estimator {
 
     pub(super) fn is_calibrated(&self) -> bool {
         self.is_calibrated
+    }
+
+    /// Returns the compute time that few batches of `cost` exceed.
+    pub(super) fn estimate_max_cpu_time(&self, cost: u64, is_cold: bool) -> Duration {
+        self.estimate_cpu_time(cost, is_cold).mul_f64(self.rate_spread)
     }
 
     pub(super) fn get_deviation(&self) -> Duration {

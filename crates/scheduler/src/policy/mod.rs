@@ -75,7 +75,7 @@ struct StagePolicy {
     has_inputs: bool,
     /// The nodes at which any of its tasks have been queued.
     workers: BTreeSet<NodeId>,
-    /// The tasks of each stuck batch that was copied, and what that was charged beyond its estimate.
+    /// The tasks of each batch that was copied, and what the budget was charged for that.
     deposits: Vec<(Vec<TaskIndex>, Duration)>,
     /// The stage's release count when its pending tasks were last all queued.
     placed_release_count: Option<u64>,
@@ -251,7 +251,7 @@ impl Policy {
         for (_, deposit) in deposits.extract_if(.., has_overlap) {
             // A copy that wins has shown that the batch was slow, and not heavy.
             if *kind == AttemptKind::Speculative {
-                context.repeat_budget.refund_time(deposit.saturating_sub(compute_time));
+                context.repeat_budget.refund_time(deposit);
             }
         }
         if tasks.iter().any(|&task| queues.is_queued(task)) {

@@ -13,6 +13,7 @@ use crate::context::Context;
 use crate::costs::{list_scan_tasks, measure_task};
 use crate::lease_table::{Lease, LeaseTable};
 use crate::peers::{Group, count_threads, find_highest};
+use crate::worker::RENEWAL_INTERVAL;
 use crate::{Mechanism, Peer};
 
 /// A stage of buckets gets one more node for each this much of compute time.
@@ -222,7 +223,8 @@ impl Policy {
         stage.workers.extend(stage.queues.list_queues().map(|(node_id, _)| node_id));
     }
 
-    /// Returns the best node for each task of `lease` other than its worker, if there are any.
+    /// Returns the best node for a copy of each task of `lease`, if there are any. That is the same
+    /// worker only if it is healthy, so that the attempt itself is slow, and no other has the task cached.
     pub(super) fn choose_other_nodes(
         &self,
         context: &Context,
@@ -234,18 +236,22 @@ impl Policy {
             return self.spread_buckets(context, table, index, tasks, excluded);
         };
         let replicas = self.stages[index].replicas.as_ref()?;
+        let can_retry = lease.run_time.is_some()
+            && context.now < lease.renewed_at + 2 * RENEWAL_INTERVAL
+            && !lease.is_blocked
+            && self.rate_node(context, lease.worker) == Suitability::Ready
+            && self.slowdowns.get_factor(lease.worker) == 1.0;
         let choose_node = |&task: &TaskIndex| {
             let rated = replicas.get_pair(task).map(|node_id| match node_id == lease.worker {
                 true => (node_id, Suitability::Ineligible),
                 false => (node_id, self.rate_node(context, node_id)),
             });
             let replica = rated.into_iter().rev().max_by_key(|&(_, suitability)| suitability)?;
-            self.choose_scan_node(
-                context,
-                scan_tasks[task as usize].locality_key,
-                replica,
-                excluded,
-            )
+            let key = scan_tasks[task as usize].locality_key;
+            let target @ (node_id, is_out_of_group) =
+                self.choose_scan_node(context, key, replica, excluded)?;
+            let is_cold = !is_out_of_group && !self.is_cached(context, index, task, node_id);
+            Some(if is_cold && can_retry { (lease.worker, false) } else { target })
         };
         tasks.iter().map(choose_node).collect()
     }

@@ -25,6 +25,9 @@ const DEVIATION_FACTOR: u32 = 2;
 const STAGE_END_PERCENTILE: usize = 75;
 /// An overdue batch is expected to need this multiple of its delay so far.
 const OVERDUE_BATCH_FACTOR: u32 = 3;
+/// The same for a batch that has had a thread for longer than its stage's slower batches. Unlike a
+/// wait, that does not end with other work.
+const OVERRUN_FACTOR: u32 = 6;
 /// A worker is presumed to have stopped after this many intervals without the expected message.
 const SILENT_INTERVAL_COUNT: u32 = 3;
 /// The finish time of work on such a node.
@@ -130,6 +133,12 @@ impl StagePolicy {
         let latency = self.estimator.estimate_latency(cost, is_cold);
         let due = if context.peers.is_excluded(lease.worker) {
             lease.granted_at + EXCLUDED_SLOWDOWN * (MIN_GAIN + latency)
+        } else if let Some(run_time) = lease.run_time {
+            let run_time = run_time + (context.now - lease.renewed_at);
+            let overrun =
+                run_time.saturating_sub(self.estimator.estimate_max_cpu_time(cost, is_cold));
+            let cpu_time = self.estimator.estimate_cpu_time(cost, is_cold);
+            return cpu_time.saturating_sub(run_time).max(OVERRUN_FACTOR * overrun);
         } else {
             // A copy would wait as long for the same holders, and add to their load.
             lease.loading_at.min(lease.granted_at + self.get_max_fetch_time()) + latency
@@ -353,7 +362,12 @@ impl Policy {
                 && context.repeat_budget.has_credit(finish_time)
                 && !(lease.is_loading
                     && context.now < lease.granted_at + stage.get_max_fetch_time()));
-        let time_limit = finish_time.checked_sub(backlog + stage.compute_min_gain(context))?;
+        // The deviation is that of waits, which a running batch has behind it.
+        let min_gain = match lease.run_time {
+            Some(_) => MIN_GAIN + context.congestion_delay,
+            None => stage.compute_min_gain(context),
+        };
+        let time_limit = finish_time.checked_sub(backlog + min_gain)?;
         if !may_copy
             || stage.estimator.estimate_latency(cost, false) >= time_limit
             || (table.get_stages()[index].has_copy(tasks) && !is_forced)
@@ -381,17 +395,10 @@ impl Policy {
                 .values()
                 .map(|&(cost, is_cold)| stage.estimator.estimate_cpu_time(cost, is_cold));
             // If the batch is heavy rather than slow, its copies take as long as it has.
-            let cpu_time: Duration = cpu_times.sum();
-            let charge = cpu_time.max(lease.renewed_at - lease.granted_at);
+            let run_time = lease.run_time.unwrap_or(lease.renewed_at - lease.granted_at);
+            let charge = cpu_times.sum::<Duration>().max(run_time);
             context.repeat_budget.charge_time(charge);
-            // Another zone has cached the tasks that a departed node left to a cold successor.
-            let deposit = charge.saturating_sub(match self.has_remote_replicas {
-                true => stage.estimator.estimate_compute_time(cost),
-                false => cpu_time,
-            });
-            if finish_time >= MIN_BLOCKED_TIME {
-                self.stages[index].deposits.push((tasks.clone(), deposit));
-            }
+            self.stages[index].deposits.push((tasks.clone(), charge));
         }
         let metric = if is_excluded {
             "shoal_leases_evacuated_total"

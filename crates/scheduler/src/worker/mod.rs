@@ -233,6 +233,8 @@ impl Worker {
             started_at: context.now,
             estimated_time: compute_time,
             served_time: Duration::ZERO,
+            run_time: Duration::ZERO,
+            is_running: false,
             is_scan: !descriptors.is_empty(),
             loading_since: Some(context.now),
             is_waiting: false,
@@ -287,8 +289,13 @@ impl Worker {
                 false => runnable.len() as f64 / f64::from(self.thread_count.max(1)),
             };
         self.queues[WorkloadClass::Analyst as usize].record_competition(dashboard_share, elapsed);
-        for (_, attempt_id) in runnable {
-            self.attempts.entry(attempt_id).and_modify(|it| it.served_time += elapsed);
+        for (&attempt_id, attempt) in &mut self.attempts {
+            let is_served = runnable.iter().any(|&(_, id)| id == attempt_id);
+            let is_overdue = attempt.served_time > Duration::ZERO
+                && attempt.is_long(now, WorkloadClass::Dashboard);
+            attempt.is_running = is_served || is_overdue && !attempt.is_waiting;
+            attempt.served_time += elapsed * u32::from(is_served);
+            attempt.run_time += elapsed * u32::from(attempt.is_running);
         }
     }
 
@@ -576,8 +583,12 @@ impl Worker {
         for (&attempt_id, attempt) in &mut self.attempts {
             if now >= attempt.renewed_at + RENEWAL_INTERVAL * 3 / 4 {
                 attempt.renewed_at = now;
-                let is_loading = attempt.loading_since.is_some();
-                let renewal = Renewal { attempt_id, is_loading, is_blocked: attempt.is_blocked };
+                let renewal = Renewal {
+                    attempt_id,
+                    is_loading: attempt.loading_since.is_some(),
+                    is_blocked: attempt.is_blocked,
+                    run_time: attempt.is_running.then_some(attempt.run_time),
+                };
                 renewals.entry((attempt_id.driver, attempt.query_id)).or_default().push(renewal);
             }
         }

@@ -45,6 +45,10 @@ pub(super) struct Attempt {
     pub(super) estimated_time: Duration,
     /// The time for which it is believed to have had a thread. Only a dashboard's is counted.
     pub(super) served_time: Duration,
+    /// Like `served_time`, with the time since it became long.
+    pub(super) run_time: Duration,
+    /// Whether `run_time` grows.
+    pub(super) is_running: bool,
     pub(super) is_scan: bool,
     /// `None` once the inputs are loaded.
     pub(super) loading_since: Option<Instant>,

@@ -39,7 +39,8 @@ impl LoadWorld {
         let mut files: Vec<FileRange> = assignment.descriptors.iter().map(decode_value).collect();
         let measure_files = |files: &[FileRange]| files.iter().map(|it| it.size_bytes).sum::<u64>();
         let unfetched_bytes = assignment.inputs.iter().map(|input| input.size_bytes).sum();
-        let input_bytes = measure_files(&files) + unfetched_bytes;
+        let (machine_index, scanned_bytes) = (machine.node.machine, measure_files(&files));
+        let input_bytes = scanned_bytes + unfetched_bytes;
         files.retain(|file| !machine.cache.has_file(file));
         let missed_bytes = measure_files(&files);
 
@@ -66,6 +67,7 @@ impl LoadWorld {
             return;
         }
         self.report.missed_bytes += missed_bytes;
+        *self.report.scanned_bytes.entry(machine_index).or_default() += scanned_bytes;
         let delay = if missed_bytes > 0 { read_time } else { Duration::ZERO };
         self.schedule_step(node_id, self.get_now() + delay, NodeStep::Fetch(attempt_id));
     }

@@ -37,6 +37,8 @@ pub struct LoadReport {
     /// The time of all compute threads while queries arrived.
     pub(super) provisioned_time: Duration,
     pub(super) missed_bytes: u64,
+    /// The bytes that each machine has scanned.
+    pub(super) scanned_bytes: BTreeMap<usize, u64>,
     pub(super) message_count: usize,
     pub(super) slow_verdict_count: usize,
     /// The verdicts of nodes that had no fault.
@@ -70,6 +72,13 @@ impl LoadReport {
         f64::from(refused) / f64::from(offered.max(1))
     }
 
+    /// Returns the most bytes that one machine has scanned, as a multiple of the mean.
+    pub(super) fn compute_scan_skew(&self) -> f64 {
+        let max_bytes = self.scanned_bytes.values().copied().max().unwrap_or_default();
+        (max_bytes * self.scanned_bytes.len() as u64) as f64
+            / self.scanned_bytes.values().sum::<u64>() as f64
+    }
+
     pub(super) fn compute_goodput(&self) -> f64 {
         self.useful_time.div_duration_f64(self.provisioned_time)
     }
@@ -85,7 +94,7 @@ impl fmt::Display for LoadReport {
              goodput_percent={:.0} cpu_percent={:.1} missed_gigabytes={:.1} messages_per_query={} \
              slow_verdicts={} false_verdicts={} ordinary_p99_ms={} ordinary_refused={} heavy_refused={} \
              last_refusal_ms={} worst_template_refused_percent={:.0} cross_zone_percent={:.1} last_withdrawal_ms={} \
-             demand_percent={:.0} lookup_refused_percent={:.1}",
+             demand_percent={:.0} lookup_refused_percent={:.1} scan_skew={:.2}",
             find_percentile(&self.dashboard_latencies, 50).as_millis(),
             self.compute_dashboard_p99().as_millis(),
             find_percentile(&self.light_latencies, 99).as_millis(),
@@ -107,6 +116,7 @@ impl fmt::Display for LoadReport {
             self.last_withdrawal_after.as_millis(),
             100.0 * self.demand,
             100.0 * self.compute_refused_share(LOOKUP_TEMPLATE),
+            self.compute_scan_skew(),
         )
     }
 }

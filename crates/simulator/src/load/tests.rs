@@ -162,3 +162,12 @@ fn nearly_all_queries_wait_through_a_short_stall_of_all_nodes() {
     assert!(30 * report.refused_dashboard_count < report.dashboard_latencies.len(), "{report}");
     assert!(report.compute_dashboard_p99() < OBJECTIVE, "{report}");
 }
+
+#[test]
+fn congested_links_get_no_node_judged_slow() {
+    for seed in 1..=8 {
+        let options = "--workload large-files --nodes 10 --link-megabytes 12 --load 0.5";
+        let report = run_arguments(&format!("{options} --seed {seed}"));
+        assert_eq!(report.false_verdict_count, 0, "healthy nodes are judged slow: {report}");
+    }
+}

@@ -85,6 +85,21 @@ fn late_batch_is_copied_to_its_other_replicas() {
 }
 
 #[test]
+fn batch_is_copied_by_its_time_on_a_thread_and_not_by_its_wait() {
+    for (run_time, expected) in [(TASK_TIME / 2, false), (4 * TASK_TIME, true)] {
+        let mut driver = start_dashboard(MEMBER_COUNT, TASK_COUNT, 1);
+        let attempt_id = driver.claim_batch(VICTIM).unwrap();
+        driver.run_without_victim();
+        driver.context.now += 8 * TASK_TIME;
+        let run_time = Some(run_time);
+        let renewals = vec![Renewal { attempt_id, is_loading: false, is_blocked: false, run_time }];
+        driver.dispatcher.handle_renewals(&mut driver.context, VICTIM, renewals);
+        driver.dispatcher.handle_timeout(&mut driver.context);
+        assert_eq!(driver.run_without_victim(), expected);
+    }
+}
+
+#[test]
 fn scan_with_an_input_is_copied_once_it_has_loaded_for_long() {
     for (age, expected) in [(8 * TASK_TIME, false), (40 * TASK_TIME, true)] {
         let mut driver = start_dashboard_after(vec![create_scan(1)], MEMBER_COUNT, TASK_COUNT, 1);
@@ -92,7 +107,8 @@ fn scan_with_an_input_is_copied_once_it_has_loaded_for_long() {
         let attempt_id = driver.claim_batch(VICTIM).unwrap();
         assert!(!driver.run_without_victim());
         for _ in 0..10 {
-            let renewals = vec![Renewal { attempt_id, is_loading: true, is_blocked: false }];
+            let renewals =
+                vec![Renewal { attempt_id, is_loading: true, is_blocked: false, run_time: None }];
             driver.dispatcher.handle_renewals(&mut driver.context, VICTIM, renewals);
             driver.advance_clock(age / 10);
         }
@@ -112,7 +128,8 @@ fn copies_of_stuck_batches_exhaust_the_budget_only_if_they_lose() {
             driver.context.now += 40 * TASK_TIME;
             let attempt_id = driver.dispatcher.table.list_leases().next().unwrap().attempt_id;
             driver.dispatcher.table.extend_leases(driver.context.now);
-            let renewals = vec![Renewal { attempt_id, is_loading: false, is_blocked: false }];
+            let renewals =
+                vec![Renewal { attempt_id, is_loading: false, is_blocked: false, run_time: None }];
             driver.dispatcher.handle_renewals(&mut driver.context, VICTIM, renewals);
             driver.dispatcher.handle_timeout(&mut driver.context);
             let is_copied = driver.dispatcher.policy.list_preferred_nodes().any(|it| it != VICTIM);
@@ -160,7 +177,8 @@ fn cold_node_gets_an_offer_but_no_task_unless_many_are_cold() {
 fn batch_that_never_gets_its_input_is_copied_without_a_measured_rate() {
     let mut driver = start_dashboard(MEMBER_COUNT, 1, 1);
     let (attempt_id, worker) = driver.lease_batch().unwrap();
-    let renewals = vec![Renewal { attempt_id, is_loading: true, is_blocked: false }];
+    let renewals =
+        vec![Renewal { attempt_id, is_loading: true, is_blocked: false, run_time: None }];
     driver.dispatcher.handle_renewals(&mut driver.context, worker, renewals);
     driver.advance_clock(10 * TASK_TIME);
     assert_eq!(driver.lease_batch(), None);
@@ -173,7 +191,7 @@ fn batch_that_blocks_while_it_computes_is_copied_without_a_measured_rate() {
     let mut driver = start_dashboard(MEMBER_COUNT, 1, 1);
     let (attempt_id, worker) = driver.lease_batch().unwrap();
     for is_blocked in [false, true] {
-        let renewals = vec![Renewal { attempt_id, is_loading: false, is_blocked }];
+        let renewals = vec![Renewal { attempt_id, is_loading: false, is_blocked, run_time: None }];
         driver.dispatcher.handle_renewals(&mut driver.context, worker, renewals);
         driver.advance_clock(1010 * TASK_TIME);
         let is_copied = driver.lease_batch().is_some_and(|(_, other)| other != worker);
