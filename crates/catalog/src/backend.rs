@@ -50,9 +50,16 @@ pub(crate) trait Backend: Send + Sync {
         self.pin_table(namespace, name).await
     }
 
+    /// Returns a state that is probably current, for an Iceberg table that [`Self::pin_table`] has found.
+    /// It serves only as a prediction. `None` means that the table is absent, or no longer tracked.
+    async fn poll_table(&self, namespace: &str, name: &str) -> Result<Option<TableState>>;
+
+    /// Returns whether [`Self::poll_table`] is worth calling for a table that has not been seen to change.
+    fn has_cheap_polls(&self) -> bool;
+
     fn create_committer(&self) -> Arc<dyn Committer>;
 
-    /// Answers from a lookup that this node begins during this call.
+    /// Answers from a lookup that this node begins during this call, unless `kind` is [`LookupKind::RecentDigest`].
     async fn answer_peer(
         &self,
         kind: LookupKind,
@@ -78,10 +85,10 @@ pub(crate) async fn open_backend(
     manifests: Arc<ManifestCache>,
     peers: Arc<PeerLookups>,
     directory_bytes: u64,
-) -> Result<Box<dyn Backend>> {
+) -> Result<Arc<dyn Backend>> {
     let storage = manifests.storage.clone();
     let Some(metastore) = open_metastore(url, options, &storage)? else {
-        return Ok(Box::new(Warehouse::open(url, storage, manifests, peers, directory_bytes)?));
+        return Ok(Arc::new(Warehouse::open(url, storage, manifests, peers, directory_bytes)?));
     };
     let backend = MetastoreBackend::new(
         name.clone(),
@@ -92,7 +99,7 @@ pub(crate) async fn open_backend(
         directory_bytes,
     )?;
     backend.check_access().await?;
-    Ok(Box::new(backend))
+    Ok(Arc::new(backend))
 }
 
 /// Sends no request. Returns `None` for a warehouse.

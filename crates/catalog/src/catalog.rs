@@ -13,6 +13,7 @@ use shoal_scan::DamagedFiles;
 use shoal_sql::View;
 use shoal_storage::Storage;
 use tokio::runtime::Handle;
+use tokio::sync::mpsc::Sender;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::backend::{
@@ -21,9 +22,9 @@ use crate::backend::{
 use crate::commit::{CommitRouter, report_missing_catalog};
 use crate::format::{ColumnIds, TableFormat, TableSource};
 use crate::iceberg::{
-    ManifestCache, MetadataTable, MetadataTableKind, PinnedSnapshot, TableMetadata,
+    ManifestCache, MetadataTable, MetadataTableKind, NewFile, PinnedSnapshot, TableMetadata,
 };
-use crate::known_objects::KnownObjects;
+use crate::known_objects::{KnownObjects, ObjectSource};
 use crate::peer_lookups::{LookupPeers, PeerLookups};
 use crate::{CatalogDefinition, Committer, Table, create_unsupported_error};
 
@@ -58,7 +59,7 @@ pub struct Catalog {
 /// One catalog.
 struct Member {
     name: Option<String>,
-    backend: Box<dyn Backend>,
+    backend: Arc<dyn Backend>,
     manifests: Arc<ManifestCache>,
     /// `None` for a catalog on a local disk, where a lookup costs less than a message.
     peers: Option<Arc<PeerLookups>>,
@@ -111,7 +112,7 @@ impl Catalog {
         Ok(Self {
             members: try_join_all(Vec::from_iter(members)).await?,
             manifests,
-            known_objects: KnownObjects::new(),
+            known_objects: KnownObjects::new(Handle::current()),
             pinned_metadata: Mutex::default(),
         })
     }
@@ -137,6 +138,11 @@ impl Catalog {
     /// Shares later lookups with the other nodes of a cluster.
     pub fn set_peers(&self, peers: Arc<dyn LookupPeers>) {
         self.members.iter().flat_map(|it| &it.peers).for_each(|it| it.set_peers(peers.clone()));
+    }
+
+    /// Reports to `sender`, unless it is full, the files that later commits add to tables in use.
+    pub fn set_new_file_sender(&self, sender: Sender<NewFile>) {
+        self.manifests.new_file_sender.get_or_init(|| sender);
     }
 
     /// Answers a request of [`LookupPeers::send_lookup`].
@@ -186,9 +192,14 @@ impl Catalog {
     /// It fails like [`Self::load_table`].
     pub async fn pin_object(&self, namespace: &str, name: &str) -> Result<CatalogObject> {
         let (member, local_namespace) = self.resolve_name(namespace, name)?;
-        let known = self.known_objects.open_object(namespace, name);
-        let state = known.observe_lookup(member.backend.pin_table(local_namespace, name)).await?;
-        member.create_object(namespace, name, state)
+        let create_source = || ObjectSource {
+            backend: member.backend.clone(),
+            manifests: member.manifests.clone(),
+            namespace: local_namespace.to_owned(),
+            name: name.to_owned(),
+        };
+        let known = self.known_objects.open_object(namespace, name, create_source);
+        member.create_object(namespace, name, known.pin_state().await?)
     }
 
     /// Returns what [`Self::pin_object`] will probably return, without a request. It may be stale.

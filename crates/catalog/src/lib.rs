@@ -1,9 +1,10 @@
 //! Turns a table name into a pinned snapshot, and a filter into the splits that may match it.
 //!
 //! - [`Catalog`] resolves names through the `backend` of each catalog. In a `warehouse`, `hadoop` finds a table's
-//!   current metadata file, and `tracker` keeps it, and the manifests that it adds, warm. A
+//!   current metadata file, and `tracker` keeps it. A
 //!   `metastore` asks an Iceberg REST, Glue, Hive or SQL catalog instead. Concurrent queries share those
-//!   lookups, on one node (`shared_lookup`) and between nodes (`peer_lookups`).
+//!   lookups, on one node (`shared_lookup`) and between nodes (`peer_lookups`). `known_objects` predicts their
+//!   answers, and polls tables to that end.
 //! - `iceberg` decodes metadata files, manifest lists and manifests, and matches deletes to data
 //!   files. `directory` turns a listing of plain Parquet files into a table, `hive` the partitions of a
 //!   metastore, and `delta` a Delta log. Each implements the traits of `format`.
@@ -27,6 +28,7 @@ mod hive;
 mod iceberg;
 mod join_pruning;
 mod known_objects;
+mod listed_tables;
 mod memory;
 mod metastore;
 mod options;
@@ -49,7 +51,7 @@ pub use commit::{
     CatalogChange, CommitError, CommitResult, Committer, StoredObject, find_equal_item, find_item,
     is_shadowed_partition_field,
 };
-pub use iceberg::MetadataTableKind;
+pub use iceberg::{MetadataTableKind, NewFile};
 pub use iceberg::{Transform, decompress_avro_blocks, parse_primitive_type};
 pub use join_pruning::prune_by_small_inputs;
 pub use options::{CatalogDefinition, CatalogOptions};

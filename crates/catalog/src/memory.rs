@@ -75,6 +75,11 @@ impl<K: Eq + Hash + Clone, V> TableCache<K, V> {
         self.0.get(key).map(|entry| entry.0)
     }
 
+    /// Like [`Self::find_value`], but does not delay the eviction of the value.
+    pub(crate) fn peek_value(&self, key: &K) -> Option<Arc<V>> {
+        self.0.peek(key).map(|entry| entry.0)
+    }
+
     pub(crate) fn contains_key(&self, key: &K) -> bool {
         self.0.contains_key(key)
     }

@@ -2,7 +2,7 @@
 //!
 //! One member is the table's *lookup node*. Each query sends it a request, and it answers from a lookup
 //! that it began after that request arrived. So the order of messages proves that the answer is
-//! current, and the catalog has one lookup of the table in flight, whatever the number of nodes.
+//! current, and only that member's lookups of the table are in flight, whatever the number of nodes.
 //!
 //! The lookup node is only a shortcut. A node makes its own lookup if the answer is late, is an error
 //! or names a version that it lacks. Later queries do not wait for a peer that has failed, until it
@@ -27,7 +27,7 @@ use crate::MAX_TRACKED_TABLES;
 use crate::hadoop::Listing;
 
 /// An answer is late after this many durations of the node's own lookup, plus [`ROUND_TRIP_ALLOWANCE`].
-/// A healthy peer needs up to two: it first finishes the lookup that is in flight.
+/// A healthy peer needs up to two: it may first finish a lookup that is in flight.
 const TIMEOUT_FACTOR: u32 = 3;
 const ROUND_TRIP_ALLOWANCE: Duration = Duration::from_millis(30);
 const MAX_PEER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -56,6 +56,8 @@ pub(crate) enum LookupKind {
     Digest,
     /// The same, for a Delta table in a warehouse.
     DeltaDigest,
+    /// Like [`Self::Digest`], for a poll. The answer may come from a lookup that began shortly before the request.
+    RecentDigest,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,16 +1,13 @@
-//! Keeps the latest metadata of one table, and loads new snapshots before queries need them.
+//! Keeps the latest metadata of one table in the Hadoop layout.
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::join_all;
 use parking_lot::Mutex;
-use shoal_core::{ErrorKind, Result, TableVersion};
+use shoal_core::{ErrorKind, Result};
 use shoal_scan::WeakMap;
-use tokio::runtime::Handle;
 use tokio::sync::OnceCell;
-use tokio::task::JoinSet;
 
 use crate::create_unsupported_error;
 use crate::decode_budget::ReadReservation;
@@ -35,29 +32,10 @@ const PUBLICATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The number of versions that are searched for a commit that was published and then reverted.
 const RECENT_VERSION_COUNT: usize = 8;
 
-/// Polling slows to [`MAX_POLL_INTERVAL`] when no query has used the table for this long.
-const IDLE_THRESHOLD: Duration = Duration::from_secs(60);
-/// Polling stops when no query has used the table for this long. In a large cluster, minutes pass
-/// between two queries of one table at one node.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
-
-/// The poll interval is the age of the latest version divided by this, within the limits below, so
-/// that tables that seldom change cost few requests.
-const POLL_INTERVAL_DIVISOR: u32 = 8;
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// The minimum within a second of a query. A query that finds a version before the poller does
-/// takes two more round trips.
-const MIN_BUSY_POLL_INTERVAL: Duration = Duration::from_millis(200);
-const MAX_POLL_INTERVAL: Duration = Duration::from_secs(8);
-
-/// Limits the manifests that one commit makes every node read: a compaction may rewrite them all.
-const MAX_PREFETCH_BYTES: u64 = 16 << 20;
-
 #[derive(Clone)]
 struct Version {
     file: MetadataFile,
     metadata: Arc<TableMetadata>,
-    discovered_at: Instant,
 }
 
 pub(crate) struct TableTracker {
@@ -66,7 +44,6 @@ pub(crate) struct TableTracker {
     /// The peers that share listings, and the table's namespace and name.
     peers: Option<(Arc<PeerLookups>, String, String)>,
     manifests: Arc<ManifestCache>,
-    runtime: Handle,
     state: Mutex<State>,
     /// Concurrent lookups read and parse a file once, and do not wait for the loads of other files.
     loads: WeakMap<MetadataFile, OnceCell<Result<Option<Version>>>>,
@@ -79,24 +56,37 @@ struct State {
     known: Option<Version>,
     /// A lookup step that began before this does not replace `known`.
     updated_at: Option<Instant>,
-    /// `Some` while the poller runs.
-    last_used_at: Option<Instant>,
-    tasks: JoinSet<()>,
+    /// What `known` has replaced. A listing that began earlier may still name it.
+    previous: Option<(MetadataFile, Weak<TableMetadata>)>,
+}
+
+impl State {
+    fn set_known(&mut self, version: Option<Version>, updated_at: Instant) {
+        let replaced = std::mem::replace(&mut self.known, version);
+        if let Some(Version { file, metadata }) = replaced
+            && self.known.as_ref().is_none_or(|it| it.file != file)
+        {
+            self.previous = Some((file, Arc::downgrade(&metadata)));
+        }
+        self.updated_at = Some(updated_at);
+    }
+
+    fn find_version(&self, file: &MetadataFile) -> Option<Version> {
+        self.known.clone().filter(|it| it.file == *file).or_else(|| {
+            let (file, metadata) = self.previous.as_ref().filter(|it| it.0 == *file)?;
+            Some(Version { file: file.clone(), metadata: metadata.upgrade()? })
+        })
+    }
 }
 
 impl TableTracker {
-    pub(crate) fn new(
-        directory: MetadataDirectory,
-        manifests: Arc<ManifestCache>,
-        runtime: Handle,
-    ) -> Self {
+    pub(crate) fn new(directory: MetadataDirectory, manifests: Arc<ManifestCache>) -> Self {
         Self {
             foreign_commits: ForeignCommits::new(manifests.clone()),
             directory,
             delta_log: DeltaLogDetector::default(),
             peers: None,
             manifests,
-            runtime,
             state: Mutex::default(),
             loads: WeakMap::new(true),
         }
@@ -109,17 +99,12 @@ impl TableTracker {
 
     /// Returns metadata that was current at some moment during this call, or `None` if the table
     /// does not exist.
-    pub(crate) async fn pin_metadata(self: &Arc<Self>) -> Result<Option<Arc<TableMetadata>>> {
+    pub(crate) async fn pin_metadata(&self) -> Result<Option<Arc<TableMetadata>>> {
         metrics::counter!("shoal_catalog_lookups_total").increment(1);
-        let metadata = self.find_published().await?;
-        let mut state = self.state.lock();
-        if metadata.is_some() && state.last_used_at.replace(Instant::now()).is_none() {
-            self.spawn_task(&mut state, poll_table(Arc::downgrade(self)));
-        }
-        Ok(metadata)
+        self.find_published().await
     }
 
-    /// Like [`Self::pin_metadata`], but starts no polling and ignores other catalogs.
+    /// Like [`Self::pin_metadata`], but ignores other catalogs.
     pub(crate) async fn find_current(&self) -> Result<Option<Arc<TableMetadata>>> {
         Ok(self.find_version().await?.map(|(metadata, _)| metadata))
     }
@@ -221,84 +206,47 @@ impl TableTracker {
         file: &MetadataFile,
         content: Option<Bytes>,
     ) -> Result<Option<Version>> {
-        let known = self.state.lock().known.clone();
-        if known.as_ref().is_some_and(|version| version.file == *file) {
-            return Ok(known);
+        if let Some(version) = self.state.lock().find_version(file) {
+            return Ok(Some(version));
         }
         let load = || async {
             if let Some(bytes) = content {
-                return self
-                    .open_version(file.clone(), bytes, None, known.as_ref())
-                    .await
-                    .map(Some);
+                return self.parse_version(file.clone(), bytes, None).await.map(Some);
             }
             // The memory is reserved before the read: one query may load many tables at once.
             let reservation = self.manifests.budget.reserve_for_read(file.size).await;
             let Some((file, bytes)) = self.directory.read_file(file).await? else {
                 return Ok(None);
             };
-            self.open_version(file, bytes, Some(reservation), known.as_ref()).await.map(Some)
+            self.parse_version(file, bytes, Some(reservation)).await.map(Some)
         };
         self.loads.get_or_create(file.clone()).get_or_init(load).await.clone()
     }
 
-    /// Parses a new version and starts to load its manifests.
-    async fn open_version(
+    async fn parse_version(
         &self,
         file: MetadataFile,
         bytes: Bytes,
         reservation: Option<ReadReservation>,
-        previous: Option<&Version>,
     ) -> Result<Version> {
         let (url, max_bytes) = (file.url.clone(), self.manifests.storage.get_max_metadata_bytes());
         let parse = move |bytes| TableMetadata::parse(&url, bytes, max_bytes).map(Arc::new);
         let metadata = self.manifests.budget.decode_bytes(reservation, bytes, parse).await?;
-        let (manifests, current) = (self.manifests.clone(), metadata.clone());
-        let previous = previous.map(|version| version.metadata.clone());
-        self.spawn_task(&mut self.state.lock(), async move {
-            // A query that needs the same file repeats the load and reports the error.
-            if let Err(error) = prefetch_snapshot(&manifests, &current, previous.as_deref()).await {
-                tracing::debug!(%error, "manifest prefetch failed");
-            }
-        });
-        Ok(Version { file, metadata, discovered_at: Instant::now() })
+        Ok(Version { file, metadata })
     }
 
     fn publish_version(&self, version: &Option<Version>, started_at: Instant) {
         let mut state = self.state.lock();
         if state.updated_at <= Some(started_at) {
-            state.known = version.clone();
-            state.updated_at = Some(started_at);
+            state.set_known(version.clone(), started_at);
         }
     }
 
-    fn spawn_task(&self, state: &mut State, task: impl Future<Output = ()> + Send + 'static) {
-        while state.tasks.try_join_next().is_some() {}
-        state.tasks.spawn_on(task, &self.runtime);
-    }
-
-    /// Polls once. Returns the time until the next poll, or `None` if polling has stopped.
-    async fn poll_once(&self) -> Option<Duration> {
-        let (known, idle_time) = {
-            let mut state = self.state.lock();
-            let idle_time = state.last_used_at?.elapsed();
-            if state.known.is_none() || idle_time > IDLE_TIMEOUT {
-                state.last_used_at = None;
-                return None;
-            }
-            (state.known.clone()?, idle_time)
-        };
-        metrics::counter!("shoal_catalog_polls_total").increment(1);
-        if let Err(error) = self.follow_successor(&known).await {
-            tracing::debug!(%error, "table refresh failed");
-        }
-        let min_interval = match idle_time {
-            _ if idle_time > IDLE_THRESHOLD => MAX_POLL_INTERVAL,
-            _ if idle_time.as_secs() == 0 => MIN_BUSY_POLL_INTERVAL,
-            _ => MIN_POLL_INTERVAL,
-        };
-        let age = self.state.lock().known.as_ref().unwrap_or(&known).discovered_at.elapsed();
-        Some((age / POLL_INTERVAL_DIVISOR).clamp(min_interval, MAX_POLL_INTERVAL))
+    /// Returns metadata that is probably current, or `None` if the last lookup found no table.
+    pub(crate) async fn poll_metadata(&self) -> Result<Option<Arc<TableMetadata>>> {
+        let Some(known) = self.state.lock().known.clone() else { return Ok(None) };
+        self.follow_successor(&known).await?;
+        Ok(self.state.lock().known.clone().map(|it| it.metadata))
     }
 
     /// Makes the last successor of `known`, if there is one, the starting point of lookups. Every
@@ -317,44 +265,10 @@ impl TableTracker {
             if successor.is_some()
                 && state.known.as_ref().is_some_and(|it| Arc::ptr_eq(&it.metadata, &known.metadata))
             {
-                (state.known, state.updated_at) = (successor, Some(Instant::now()));
+                state.set_known(successor, Instant::now());
             }
             return Ok(());
         }
         self.find_current().await.map(drop)
     }
-}
-
-/// Holds `tracker` weakly between polls, because the tracker owns this task.
-async fn poll_table(tracker: Weak<TableTracker>) {
-    let mut next_interval = Some(MIN_POLL_INTERVAL);
-    while let Some(interval) = next_interval {
-        tokio::time::sleep(interval).await;
-        let Some(tracker) = tracker.upgrade() else { return };
-        next_interval = tracker.poll_once().await;
-    }
-}
-
-/// Loads the current manifest list, and the manifests that were added since `previous`.
-async fn prefetch_snapshot(
-    cache: &ManifestCache,
-    metadata: &Arc<TableMetadata>,
-    previous: Option<&TableMetadata>,
-) -> Result<()> {
-    let Some(snapshot) = metadata.select_snapshot(&TableVersion::Current)? else { return Ok(()) };
-    let list = cache.load_manifest_list(metadata, snapshot).await?;
-    let Some(previous) = previous else { return Ok(()) };
-    // An expired snapshot is in neither version.
-    let is_new =
-        |snapshot_id| metadata.has_snapshot(snapshot_id) && !previous.has_snapshot(snapshot_id);
-    let mut total_bytes = 0_u64;
-    let loads: Vec<_> = (list.manifests.iter())
-        .filter(|manifest| manifest.added_snapshot_id.is_some_and(is_new))
-        .take_while(|manifest| {
-            total_bytes = total_bytes.saturating_add(manifest.size);
-            total_bytes <= MAX_PREFETCH_BYTES
-        })
-        .map(|manifest| cache.load_manifest(metadata, &list, manifest))
-        .collect();
-    join_all(loads).await.into_iter().try_for_each(|manifest| manifest.map(drop))
 }

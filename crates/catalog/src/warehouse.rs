@@ -5,18 +5,19 @@ use std::future::ready;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use futures::{StreamExt, TryStreamExt, join, stream, try_join};
-use shoal_core::Result;
+use futures::{StreamExt, TryStreamExt, join, stream};
+use shoal_core::{ErrorKind, Result};
 use shoal_storage::Storage;
 use tokio::runtime::Handle;
 
 use crate::backend::{Backend, ObjectKind, TableState, is_valid_name};
 use crate::commit::{Committer, HadoopCommitter};
 use crate::delta::DeltaLoader;
-use crate::directory::{DirectoryLoader, detect_enclosing_format};
+use crate::directory::{DirectoryLoader, detect_format_by_children};
 use crate::dual_formats::is_delta_ahead;
 use crate::hadoop::MetadataDirectory;
 use crate::iceberg::ManifestCache;
+use crate::listed_tables::ListedTables;
 use crate::memory::TableCache;
 use crate::peer_lookups::{LookupAnswer, LookupKind, PeerLookups};
 use crate::tracker::TableTracker;
@@ -27,13 +28,13 @@ pub(crate) struct Warehouse {
     /// Has no trailing slash.
     url: String,
     storage: Storage,
-    runtime: Handle,
     manifests: Arc<ManifestCache>,
     peers: Arc<PeerLookups>,
     directories: DirectoryLoader,
     delta_tables: DeltaLoader,
     /// The key is the table's URL.
     trackers: TableCache<String, TableTracker>,
+    listed_tables: ListedTables,
 }
 
 impl Warehouse {
@@ -45,20 +46,19 @@ impl Warehouse {
         directory_bytes: u64,
     ) -> Result<Self> {
         storage.resolve(url)?;
-        let runtime = Handle::current();
         Ok(Self {
             url: url.strip_suffix('/').unwrap_or(url).to_owned(),
             directories: DirectoryLoader::new(
                 storage.clone(),
-                runtime.clone(),
+                Handle::current(),
                 manifests.budget.clone(),
                 directory_bytes,
                 true,
             )?,
             delta_tables: DeltaLoader::new(storage.clone(), &manifests)?,
             storage,
-            runtime,
             trackers: TableCache::new(manifests.memory_bytes)?,
+            listed_tables: ListedTables::default(),
             manifests,
             peers,
         })
@@ -66,7 +66,7 @@ impl Warehouse {
 
     fn create_tracker(&self, url: &str) -> TableTracker {
         let directory = MetadataDirectory::new(self.storage.clone(), url);
-        TableTracker::new(directory, self.manifests.clone(), self.runtime.clone())
+        TableTracker::new(directory, self.manifests.clone())
     }
 
     fn get_tracker(&self, namespace: &str, name: &str) -> Arc<TableTracker> {
@@ -101,11 +101,9 @@ impl Warehouse {
 
     /// The subdirectories of a table are neither namespaces nor tables.
     async fn list_directories(&self, url: &str) -> Result<Vec<String>> {
-        let (children, format) = try_join!(
-            self.storage.list_children(url),
-            detect_enclosing_format(&self.storage, url)
-        )?;
-        let prefixes = if format.is_some() { Vec::new() } else { children.common_prefixes };
+        let children = self.storage.list_children(url).await?.common_prefixes;
+        let format = detect_format_by_children(&self.storage, url, &children).await?;
+        let prefixes = if format.is_some() { Vec::new() } else { children };
         let names = prefixes.iter().filter_map(|prefix| prefix.filename());
         Ok(names.filter(|name| is_valid_name(name)).map(String::from).collect())
     }
@@ -139,6 +137,25 @@ impl Warehouse {
         {
             return Ok(directory);
         }
+        if let Some(table) = self.load_versioned_table(namespace, name).await? {
+            return Ok(Some(table));
+        }
+        match self.load_directory(namespace, name).await {
+            // An Iceberg or a Delta table may have been created between the two lookups.
+            Err(error) if error.kind == ErrorKind::Unsupported => {
+                self.load_versioned_table(namespace, name).await?.ok_or(error).map(Some)
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Returns `None` unless the name is that of an Iceberg or a Delta table.
+    async fn load_versioned_table(
+        &self,
+        namespace: &str,
+        name: &str,
+    ) -> Result<Option<TableState>> {
+        let url = self.format_table_url(namespace, name);
         let tracker = self.get_tracker(namespace, name);
         // The table may have been migrated in either direction, so both formats are looked up.
         let confirm_delta_table = async {
@@ -166,10 +183,7 @@ impl Warehouse {
         if let Some(table) = delta_table.transpose()?.flatten() {
             return Ok(Some(table));
         }
-        match self.delta_tables.load_table(&url).await? {
-            Some(table) => Ok(Some(TableState::Other(table))),
-            None => self.load_directory(namespace, name).await,
-        }
+        Ok(self.delta_tables.load_table(&url).await?.map(TableState::Other))
     }
 }
 
@@ -182,6 +196,17 @@ impl Backend for Warehouse {
             self.storage.report_absent_directory(&url);
         }
         Ok(table)
+    }
+
+    async fn poll_table(&self, namespace: &str, name: &str) -> Result<Option<TableState>> {
+        let url = self.format_table_url(namespace, name);
+        let Some(tracker) = self.trackers.peek_value(&url) else { return Ok(None) };
+        Ok(tracker.poll_metadata().await?.map(TableState::Iceberg))
+    }
+
+    /// A poll is one `GET` of the store.
+    fn has_cheap_polls(&self) -> bool {
+        true
     }
 
     fn create_committer(&self) -> Arc<dyn Committer> {
@@ -204,7 +229,7 @@ impl Backend for Warehouse {
                     self.delta_tables.load_table(&self.format_table_url(namespace, name)).await?;
                 LookupAnswer::Digest(table.map(|it| it.get_state_digest()))
             }
-            LookupKind::Digest => {
+            LookupKind::Digest | LookupKind::RecentDigest => {
                 let url = self.format_table_url(namespace, name);
                 LookupAnswer::Digest(
                     self.directories.load_directory(&url).await?.map(|it| it.digest),
@@ -213,7 +238,7 @@ impl Backend for Warehouse {
         })
     }
 
-    /// Tracking every table of a listing would poll them all, and evict those that queries read.
+    /// Tracking every table of a listing would evict those that queries read.
     async fn inspect_table(&self, namespace: &str, name: &str) -> Result<Option<TableState>> {
         let url = self.format_table_url(namespace, name);
         if !self.trackers.contains_key(&url)
@@ -234,12 +259,19 @@ impl Backend for Warehouse {
 
     async fn list_objects(&self, namespace: &str) -> Result<Vec<(String, ObjectKind)>> {
         let candidates = self.list_table_candidates(namespace).await?;
+        let known = &self.listed_tables.find_tables(namespace);
         let check_table = |name: String| async move {
-            let is_table = self.is_table(namespace, &name).await?;
-            Result::<_>::Ok(Vec::from_iter(is_table.then_some((name, ObjectKind::Table))))
+            let is_table = known.as_ref().is_some_and(|it| it.names.contains(&name))
+                || self.is_table(namespace, &name).await?;
+            Result::<_>::Ok(Vec::from_iter(is_table.then_some(name)))
         };
         let checks = stream::iter(candidates).map(check_table);
-        checks.buffered(MAX_CONCURRENT_TABLE_CHECKS).try_concat().await
+        let names: Vec<_> = checks.buffered(MAX_CONCURRENT_TABLE_CHECKS).try_concat().await?;
+        // On a local disk a check sends no request, and a table's directory may remain without files.
+        if self.storage.find_local_path(&self.url).is_none() {
+            self.listed_tables.record_tables(namespace, &names, known.as_deref());
+        }
+        Ok(names.into_iter().map(|name| (name, ObjectKind::Table)).collect())
     }
 
     async fn has_objects(&self, namespace: &str) -> Result<bool> {

@@ -210,13 +210,13 @@ fn find_critical_path(query: &QueryRecord, profile: &QueryProfile) -> Vec<PathSt
         }
     };
     if let Some(times) = query.planning {
-        let pinned_at = times.queue_micros + times.catalog_micros;
-        let planned_at = pinned_at + times.planning_micros;
+        let planned_at = times.get_end_micros().min(driver_start);
+        let pinned_at = planned_at.saturating_sub(times.planning_micros);
         if times.queue_micros >= MIN_QUEUE_STEP_MICROS {
             add_step(StepKind::Queue, times.queue_micros.min(driver_start), None);
         }
-        add_step(StepKind::Catalog, pinned_at.min(driver_start), None);
-        add_step(StepKind::Planning, planned_at.min(driver_start), None);
+        add_step(StepKind::Catalog, pinned_at, None);
+        add_step(StepKind::Planning, planned_at, None);
     }
     let gap = if query.takeover_count > 0 { StepKind::EarlierDrivers } else { StepKind::Accept };
     add_step(gap, driver_start, None);
@@ -225,6 +225,9 @@ fn find_critical_path(query: &QueryRecord, profile: &QueryProfile) -> Vec<PathSt
         add_step(StepKind::Wait, attempt.start_micros, Some(attempt));
         add_step(StepKind::Run, attempt.end_micros, Some(attempt));
     }
+    // A query that started early may have finished before the catalog confirmed its snapshots.
+    let confirmed_at = query.planning.map_or(0, |it| it.get_end_micros());
+    add_step(StepKind::Catalog, confirmed_at.min(query.elapsed_micros), None);
     let last = if query.commit_micros.is_some() { StepKind::Commit } else { StepKind::Unfinished };
     add_step(last, query.elapsed_micros, None);
     path

@@ -39,7 +39,7 @@ const EARLY_WRITE_BYTES: usize = MAX_UNLOGGED_BYTES / 4;
 pub struct PlanningTimes {
     /// From the statement's arrival to the start of planning: admission, and forwarding to a peer.
     pub(crate) queue_micros: u64,
-    /// Pinning the snapshots.
+    /// Pinning the snapshots. After an early start, it includes the part of the check that followed planning.
     pub(crate) catalog_micros: u64,
     /// The rest: binding, optimising, pruning files and splitting into stages.
     pub(crate) planning_micros: u64,
@@ -53,6 +53,23 @@ impl PlanningTimes {
             catalog_micros: catalog_time.as_micros() as u64,
             planning_micros: total_time.saturating_sub(catalog_time).as_micros() as u64,
         }
+    }
+
+    /// Records that the catalog confirmed the predicted snapshots only after `total_time`.
+    pub fn extend_catalog_time(&mut self, total_time: Duration) {
+        self.catalog_micros = (total_time.as_micros() as u64).saturating_sub(self.planning_micros);
+    }
+
+    /// Counts the `duration` of an attempt on wrongly predicted snapshots as a wait for the catalog.
+    pub fn record_refuted_attempt(&mut self, duration: Duration) {
+        let micros = self.planning_micros.min(duration.as_micros() as u64);
+        self.planning_micros -= micros;
+        self.catalog_micros += micros;
+    }
+
+    /// Returns the time from the statement's arrival until it was planned and its snapshots were confirmed.
+    pub(crate) fn get_end_micros(&self) -> u64 {
+        self.queue_micros + self.catalog_micros + self.planning_micros
     }
 }
 

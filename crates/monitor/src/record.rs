@@ -291,7 +291,10 @@ impl QueryRecord {
         let (state, error) = match outcome {
             Outcome::Succeeded(result) => {
                 let last_end = profile.attempts.iter().map(|attempt| attempt.end_micros).max();
-                self.commit_micros = Some(profile.elapsed_micros - last_end.unwrap_or(0));
+                let confirmed_at = self.planning.map_or(0, |it| it.get_end_micros());
+                let commit_micros = profile.elapsed_micros - last_end.unwrap_or(0);
+                self.commit_micros =
+                    Some(commit_micros.min(self.elapsed_micros.saturating_sub(confirmed_at)));
                 self.row_count = Some(result.row_count);
                 self.finished_task_count = self.task_count;
                 (RecordState::Succeeded, None)

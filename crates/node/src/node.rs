@@ -55,6 +55,7 @@ use crate::peers::table_lookups::LookupClient;
 use crate::planning::QueryPlanner;
 use crate::planning::dotted_grants::resolve_dotted_grants;
 use crate::planning::limiter::NodeLimiter;
+use crate::planning::new_files::prefetch_new_files;
 use crate::planning::saved_relations::SavedRelations;
 use crate::process::update_metrics;
 use crate::readiness::store_access::StoreAccessChecker;
@@ -330,6 +331,7 @@ impl Node {
         tasks.spawn(result_index.run_replication().map(Ok));
         tasks.spawn(sharing.serve_followers(followers).map(Ok));
         tasks.spawn(store_access.run_checks().map(Ok));
+        tasks.spawn(prefetch_new_files(&catalog, scan.clone(), control.clone()).map(Ok));
         let tables = Arc::clone(&service.planner.tables);
         tasks.spawn(async move { tables.policy_tables.record_configured_tables().map(Ok).await });
         tasks.spawn(memory_guard.map(|()| Err(report_failure("the memory guard panicked"))));

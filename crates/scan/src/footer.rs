@@ -182,7 +182,8 @@ pub(crate) async fn open_file<F: Future<Output = bool>>(
             if let Some(disk_cache) = &context.disk_cache {
                 disk_cache.insert_footer(context, key, &encoded);
             }
-            if let Some(file) = &small_file {
+            // Most chunks are of columns that no query reads, so they take only free memory.
+            if let Some(file) = small_file.as_ref().filter(|_| context.cache.has_free_memory()) {
                 cache_all_chunks(context, key, &footer, file);
             }
         }
@@ -339,12 +340,13 @@ fn check_row_group(row_group: &mut RowGroupMetaData) -> Result<u64, ParquetError
     Ok(starts.min().unwrap_or_default())
 }
 
-/// Caches each chunk separately, so that the columns that no query reads are evicted first. Those
-/// are most of them, so they take only free memory.
-fn cache_all_chunks(context: &ScanContext, key: FileKey, footer: &Footer, file: &SmallFile) {
-    if !context.cache.has_free_memory() {
-        return;
-    }
+/// Caches each chunk separately, so that the columns that no query reads are evicted first.
+pub(crate) fn cache_all_chunks(
+    context: &ScanContext,
+    key: FileKey,
+    footer: &Footer,
+    file: &SmallFile,
+) {
     let columns = footer.metadata.row_groups().iter().flat_map(RowGroupMetaData::columns);
     for range in columns.map(get_chunk_range) {
         if let Some(chunk) = file.get_range(&range) {

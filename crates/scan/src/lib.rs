@@ -59,6 +59,7 @@ mod legacy_zones;
 mod loader;
 mod manifest_checks;
 mod memory;
+mod new_files;
 mod page_stream;
 mod pages;
 mod peer_reads;
@@ -105,7 +106,7 @@ pub use ranges::{ColumnRange, declare_ranges, remove_pruning_columns, remove_spl
 pub use read_counts::ReadCounter;
 pub use row_mask::RowMask;
 pub use segment::{RowOrigin, Segment};
-pub use sharing::WeakMap;
+pub use sharing::{SMALL_FILE_BYTES, WeakMap};
 pub use sort_bound::SortBound;
 pub use spec::{
     MappedField, PADDED_KEY, POSITION_FIELD_ID, RowVisibility, ScanSpec, contains_field_id,

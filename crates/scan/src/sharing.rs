@@ -19,7 +19,7 @@ use crate::cache::CachedVectors;
 use crate::{ScanContext, Split};
 
 /// A smaller file is read in one request: a second round trip takes longer than its transfer.
-pub(crate) const SMALL_FILE_BYTES: u64 = 1 << 20;
+pub const SMALL_FILE_BYTES: u64 = 1 << 20;
 
 /// A column of a row group that the cache lacks. The first scan to reach it decodes it.
 #[derive(Default)]

@@ -82,7 +82,7 @@ impl Split {
     }
 
     /// Returns a hash of the file and the range that is equal in all queries and on all nodes.
-    pub(crate) fn get_locality_key(&self) -> u64 {
+    pub fn get_locality_key(&self) -> u64 {
         xxh3_64_with_seed(self.url.as_bytes(), self.range.start)
     }
 

@@ -27,9 +27,13 @@ const ACCEPT_DELAY: Duration = Duration::from_millis(100);
 /// Of a query on probation.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(25);
 /// A manifest waits for others for at most the latency of a write divided by this.
-const COMMIT_DELAY_DIVISOR: u32 = 4;
-/// Bounds that wait while the store is slow.
-const MAX_COMMIT_DELAY: Duration = Duration::from_millis(25);
+/// That suffices for the queries that one lookup has confirmed.
+const COMMIT_DELAY_DIVISOR: u32 = 16;
+/// The divisor while [`BUSY_WRITE_COUNT`] writes are in flight. At a lower rate, few waits would save a write.
+const BUSY_COMMIT_DELAY_DIVISOR: u32 = 4;
+const BUSY_WRITE_COUNT: usize = 3;
+/// A slower write counts as this latency.
+const MAX_WRITE_LATENCY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct ShortPath {
@@ -175,7 +179,9 @@ impl ShortPath {
     }
 
     fn get_commit_delay(&self) -> Duration {
-        MAX_COMMIT_DELAY.min(self.write_latency.unwrap_or(Duration::MAX) / COMMIT_DELAY_DIVISOR)
+        let is_busy = self.writes.len() >= BUSY_WRITE_COUNT;
+        let divisor = if is_busy { BUSY_COMMIT_DELAY_DIVISOR } else { COMMIT_DELAY_DIVISOR };
+        MAX_WRITE_LATENCY.min(self.write_latency.unwrap_or(Duration::MAX)) / divisor
     }
 
     fn write_manifests(&mut self, context: &mut Context) {

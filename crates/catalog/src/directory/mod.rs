@@ -36,7 +36,7 @@ pub(crate) use self::locations::{LocationFiles, LocationLoader};
 pub(crate) use self::partition_values::NULL_MARKER;
 use self::partitions::{PartitionColumn, parse_partitions};
 use self::schema::{MergedField, merge_schemas, select_aliased_fields};
-pub(crate) use self::table_formats::detect_enclosing_format;
+pub(crate) use self::table_formats::detect_format_by_children;
 pub(crate) use self::table_jobs::JobFiles;
 use crate::decode_budget::DecodeBudget;
 use crate::file_groups::{assign_groups, weigh_file};

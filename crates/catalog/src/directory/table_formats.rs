@@ -70,15 +70,23 @@ fn is_date(digits: &str) -> bool {
 /// expected. Its partitions would otherwise pass for tables.
 ///
 /// Ordinary tables may be called `metadata` or `delta_20260101`, so those names prove nothing here.
-pub(crate) async fn detect_enclosing_format(
+pub(super) async fn detect_enclosing_format(
     storage: &Storage,
     url: &str,
 ) -> Result<Option<&'static str>> {
-    let children = match storage.list_children(url).await {
+    match storage.list_children(url).await {
         // A policy may permit only the listing of tables.
-        Err(error) if error.kind == ErrorKind::PermissionDenied => return Ok(None),
-        children => children?.common_prefixes,
-    };
+        Err(error) if error.kind == ErrorKind::PermissionDenied => Ok(None),
+        children => detect_format_by_children(storage, url, &children?.common_prefixes).await,
+    }
+}
+
+/// Like [`detect_enclosing_format`], given the subdirectories of `url`.
+pub(crate) async fn detect_format_by_children(
+    storage: &Storage,
+    url: &str,
+    children: &[object_store::path::Path],
+) -> Result<Option<&'static str>> {
     let names = Vec::from_iter(children.iter().filter_map(|path| path.filename()));
     if names.contains(&"data") && names.contains(&"metadata") {
         let objects = storage.list_children(&format!("{url}/metadata")).await?.objects;

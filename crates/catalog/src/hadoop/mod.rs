@@ -57,7 +57,7 @@ impl MetadataDirectory {
     pub(crate) fn new(storage: Storage, table_url: &str) -> Self {
         let url = format!("{table_url}/metadata");
         let lister = Arc::new(MetadataLister::new(storage.clone(), url.clone()));
-        Self { storage, url, lister, listings: SharedLookup::default() }
+        Self { storage, url, lister, listings: SharedLookup::with_overlap() }
     }
 
     /// Returns the result of a listing that began during this call.

@@ -1,19 +1,20 @@
 //! Decoded manifests and manifest lists, under one memory limit.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
-use shoal_core::{Error, ErrorKind, Result};
+use shoal_core::{Error, ErrorKind, Result, TableVersion};
 use shoal_scan::DamagedFiles;
 use shoal_storage::{Storage, is_valid_url};
 use tokio::runtime::Handle;
+use tokio::sync::mpsc::Sender;
 
 use super::avro::DecodeResult;
 use super::schema_log::SchemaIds;
 use super::snapshot_log::EarlierVersion;
-use super::{Manifest, ManifestFile, ManifestList, Snapshot, TableMetadata};
+use super::{Manifest, ManifestFile, ManifestList, NewFile, Snapshot, TableMetadata};
 use crate::decode_budget::DecodeBudget;
 use crate::memory::{MemoryCache, create_cache};
 use crate::{create_corrupt_error, create_unsupported_error};
@@ -27,6 +28,9 @@ const SCHEMA_IDS_MEMORY_BYTES: u64 = 4 << 20;
 
 const MAX_FAILURE_COUNT: usize = 64;
 
+/// A table's ID, a manifest list's URL and the snapshot's ID.
+pub(crate) type ListKey = (u64, String, i64);
+
 /// Loads each file on first use. Concurrent requests for one file share one load. Clones share all files.
 #[derive(Clone)]
 pub(crate) struct ManifestCache {
@@ -35,8 +39,8 @@ pub(crate) struct ManifestCache {
     pub damaged_files: Arc<DamagedFiles>,
     /// The limit of the metadata of this clone's tables. It adds up to that of the cache.
     pub memory_bytes: u64,
-    /// The keys are the table's ID, the list's URL and the snapshot ID. All passed their check.
-    lists: Arc<MemoryCache<(u64, String, i64), ManifestList>>,
+    /// All passed their check.
+    pub(super) lists: Arc<MemoryCache<ListKey, ManifestList>>,
     /// The keys include [`ManifestList::date_columns_hash`].
     manifests: Arc<MemoryCache<(ManifestFile, u64), Manifest>>,
     /// The keys are the table's ID, a metadata file's URL and the ID of the snapshot logged for its time.
@@ -45,6 +49,7 @@ pub(crate) struct ManifestCache {
     pub(super) schema_ids: Arc<MemoryCache<(u64, i64), SchemaIds>>,
     /// The messages of [`Self::report_failure`] that have not been acted on.
     failure_messages: Arc<Mutex<Vec<String>>>,
+    pub new_file_sender: Arc<OnceLock<Sender<NewFile>>>,
 }
 
 impl ManifestCache {
@@ -62,6 +67,7 @@ impl ManifestCache {
             earlier_versions: create_cache(EARLIER_VERSIONS_MEMORY_BYTES)?.into(),
             schema_ids: create_cache(SCHEMA_IDS_MEMORY_BYTES)?.into(),
             failure_messages: Arc::default(),
+            new_file_sender: Arc::default(),
         })
     }
 
@@ -228,8 +234,12 @@ fn trim_punctuation(word: &str) -> &str {
     word.trim_end_matches([':', ',', ';'])
 }
 
+pub(crate) fn find_current_list_key(metadata: &TableMetadata) -> Option<ListKey> {
+    Some(create_list_key(metadata, metadata.select_snapshot(&TableVersion::Current).ok()??))
+}
+
 /// A snapshot with inline manifests has no list, and an ID that a recreated table may use again.
-fn create_list_key(metadata: &TableMetadata, snapshot: &Snapshot) -> (u64, String, i64) {
+fn create_list_key(metadata: &TableMetadata, snapshot: &Snapshot) -> ListKey {
     let join_manifests = || snapshot.manifests.as_deref().unwrap_or_default().join(" ");
     let url = snapshot.manifest_list.clone().unwrap_or_else(join_manifests);
     (metadata.table_id, url, snapshot.snapshot_id)

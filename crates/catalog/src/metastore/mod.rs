@@ -11,13 +11,14 @@ mod sql;
 mod thrift;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use shoal_core::{Error, ErrorKind, Result, qualify_namespace};
 use shoal_sql::View;
 use shoal_storage::Storage;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{Mutex as AsyncMutex, OwnedSemaphorePermit};
 use xxhash_rust::xxh3::xxh3_128;
 
 pub(crate) use self::glue::GlueCatalog;
@@ -40,6 +41,9 @@ use crate::{Committer, contains_uuid};
 
 /// Limits the lookups of a table whose metadata file is outside the directories of its credentials.
 const MAX_AUTHORIZATION_COUNT: usize = 3;
+
+/// So the polls of all nodes cause at most one lookup of a table in this time.
+const MAX_POLL_ANSWER_AGE: Duration = Duration::from_millis(200);
 
 /// The protocol of one kind of service. Implementations send each request through a [`RetryPolicy`].
 #[async_trait]
@@ -115,19 +119,27 @@ struct Version {
 }
 
 impl Version {
-    /// Predictions compare states by their addresses, so an unchanged one is kept.
-    fn reuse_or_create(known: Option<Self>, digest: u128, state: TableState) -> Self {
-        known.filter(|it| it.digest == digest).unwrap_or(Self {
-            state,
-            digest,
-            e_tag: None,
-            content_size: 0,
-        })
+    fn new(state: TableState, digest: u128) -> Self {
+        Self { state, digest, e_tag: None, content_size: 0 }
+    }
+
+    /// Predictions compare states by their addresses, so that of an equal `known` version is kept.
+    fn reuse_state(self, known: Option<Self>) -> Self {
+        match known {
+            Some(Self { state, digest, .. }) if digest == self.digest => Self { state, ..self },
+            _ => self,
+        }
     }
 }
 
-/// Asks the service for each query, with at most one lookup per table in flight: queries that
-/// arrive during a lookup share the next one, which begins after all of them.
+/// What this node knows of one name.
+struct Observations {
+    lookups: SharedLookup<Option<Version>>,
+    /// It is locked during a load, so that overlapping lookups read and parse a version once.
+    last_loaded: AsyncMutex<Option<Version>>,
+}
+
+/// Asks the service for each query. Concurrent queries share a lookup that begins after all of them.
 pub(crate) struct MetastoreBackend {
     /// `None` for the default catalog.
     catalog: Option<String>,
@@ -138,7 +150,7 @@ pub(crate) struct MetastoreBackend {
     directories: DirectoryLoader,
     locations: Arc<LocationLoader>,
     delta_tables: DeltaLoader,
-    observations: TableCache<(String, String), SharedLookup<Option<Version>>>,
+    observations: TableCache<(String, String), Observations>,
 }
 
 impl MetastoreBackend {
@@ -186,23 +198,68 @@ impl MetastoreBackend {
         }
     }
 
-    /// Like [`Self::pin_version`], but a peer may confirm the version that this node has.
-    async fn confirm_version(&self, namespace: &str, name: &str) -> Result<Option<Version>> {
-        let key = (namespace.to_owned(), name.to_owned());
-        let slot = self.observations.get_or_create(&key, SharedLookup::default);
-        let accept = |answer: LookupAnswer| {
-            answer.confirm_state(slot.get_previous_value().flatten(), |it| it.digest)
-        };
-        let own_lookup = self.pin_version(namespace, name);
-        self.peers.share_lookup((LookupKind::Digest, namespace, name), accept, own_lookup).await
+    fn open_observations(&self, namespace: &str, name: &str) -> Arc<Observations> {
+        self.observations.get_or_create(&(namespace.to_owned(), name.to_owned()), || Observations {
+            lookups: SharedLookup::with_overlap(),
+            last_loaded: AsyncMutex::default(),
+        })
     }
 
-    async fn pin_version(&self, namespace: &str, name: &str) -> Result<Option<Version>> {
-        let key = (namespace.to_owned(), name.to_owned());
-        let slot = self.observations.get_or_create(&key, SharedLookup::default);
-        let version =
-            slot.run_lookup(|known| self.fetch_version(namespace, name, known.flatten())).await?;
+    /// Like [`Self::find_version`], but a peer may confirm the version that this node has.
+    async fn confirm_state(
+        &self,
+        kind: LookupKind,
+        namespace: &str,
+        name: &str,
+    ) -> Result<Option<TableState>> {
+        let observations = self.open_observations(namespace, name);
+        let accept = |answer: LookupAnswer| {
+            answer
+                .confirm_state(observations.lookups.get_previous_value().flatten(), |it| it.digest)
+        };
+        let own_lookup = self.find_version(kind, namespace, name);
+        let mut version =
+            self.peers.share_lookup((kind, namespace, name), accept, own_lookup).await?;
+        // A catalog vends by name, which another table may have taken since the lookup.
+        let table_name = self.qualify_table(namespace, name);
+        for _ in 0..MAX_AUTHORIZATION_COUNT {
+            let Some(Version { state: TableState::Iceberg(metadata), digest, .. }) =
+                version.clone()
+            else {
+                break;
+            };
+            if self.storage.authorize_table(&table_name, &metadata.url).await? {
+                break;
+            }
+            version = self.find_version(LookupKind::Digest, namespace, name).await?;
+            if version.as_ref().is_some_and(|latest| latest.digest == digest) {
+                break;
+            }
+        }
+        Ok(version.map(|version| version.state))
+    }
+
+    /// Returns a version that was current during this call, or shortly before it for [`LookupKind::RecentDigest`].
+    async fn find_version(
+        &self,
+        kind: LookupKind,
+        namespace: &str,
+        name: &str,
+    ) -> Result<Option<Version>> {
+        let observations = self.open_observations(namespace, name);
+        let (lookups, is_poll) = (&observations.lookups, matches!(kind, LookupKind::RecentDigest));
+        if is_poll && let Some(version) = lookups.get_recent_value(MAX_POLL_ANSWER_AGE) {
+            return Ok(version);
+        }
+        let look_up = async |known: Option<Option<Version>>| {
+            metrics::counter!("shoal_catalog_lookups_total").increment((!is_poll).into());
+            let version =
+                self.fetch_version(namespace, name, known.flatten(), &observations).await?;
+            Ok(version.map(|it| it.reuse_state(lookups.get_previous_value().flatten())))
+        };
+        let version = lookups.run_lookup(look_up).await?;
         if let Some(Version { state: TableState::Iceberg(metadata), .. }) = &version {
+            let key = (namespace.to_owned(), name.to_owned());
             self.observations.set_memory_bytes(&key, metadata.get_memory_bytes());
         }
         Ok(version)
@@ -213,8 +270,8 @@ impl MetastoreBackend {
         namespace: &str,
         name: &str,
         known: Option<Version>,
+        observations: &Observations,
     ) -> Result<Option<Version>> {
-        metrics::counter!("shoal_catalog_lookups_total").increment(1);
         // A copy of a view in another catalog reads other tables, so it has another binding.
         let catalog_hash = self.catalog.as_ref().map_or(0, |it| xxh3_128(it.as_bytes()));
         let previous = PreviousLookup {
@@ -229,19 +286,13 @@ impl MetastoreBackend {
                 Lookup::Unchanged => return Ok(known),
                 Lookup::Files(table) => {
                     let source = self.load_file_table(namespace, name, table).await?;
-                    return Ok(Some(Version::reuse_or_create(
-                        known,
-                        source.get_state_digest(),
-                        TableState::Other(source),
-                    )));
+                    let digest = source.get_state_digest();
+                    return Ok(Some(Version::new(TableState::Other(source), digest)));
                 }
                 Lookup::View(mut view) => {
                     view.version_hash ^= catalog_hash;
-                    return Ok(Some(Version::reuse_or_create(
-                        known,
-                        view.version_hash,
-                        TableState::View(view.into()),
-                    )));
+                    let digest = view.version_hash;
+                    return Ok(Some(Version::new(TableState::View(view.into()), digest)));
                 }
                 Lookup::Location(kind, url) => (kind, url, None, None, None, None),
                 Lookup::Content { kind, url, json, partial_digest, e_tag, permit } => {
@@ -255,6 +306,10 @@ impl MetastoreBackend {
         };
         if let Some(known) = known.filter(|known| known.digest == digest) {
             return Ok(Some(Version { e_tag, ..known }));
+        }
+        let mut last_loaded = observations.last_loaded.lock().await;
+        if let Some(loaded) = last_loaded.take().filter(|it| it.digest == digest) {
+            return Ok(Some(last_loaded.insert(Version { e_tag, ..loaded }).clone()));
         }
         let content_size = json.as_ref().map_or(0, Bytes::len);
         let file_url = json.is_none().then(|| url.clone());
@@ -288,7 +343,7 @@ impl MetastoreBackend {
         {
             Arc::make_mut(view).created_at_ms = self.read_modification_time(&url).await?;
         }
-        Ok(Some(Version { state, digest, e_tag, content_size }))
+        Ok(Some(last_loaded.insert(Version { state, digest, e_tag, content_size }).clone()))
     }
 
     async fn load_file_table(
@@ -351,24 +406,19 @@ impl MetastoreBackend {
 #[async_trait]
 impl Backend for MetastoreBackend {
     async fn pin_table(&self, namespace: &str, name: &str) -> Result<Option<TableState>> {
-        let table_name = self.qualify_table(namespace, name);
-        let mut version = self.confirm_version(namespace, name).await?;
-        // A catalog vends by name, which another table may have taken since the lookup.
-        for _ in 0..MAX_AUTHORIZATION_COUNT {
-            let Some(Version { state: TableState::Iceberg(metadata), digest, .. }) =
-                version.clone()
-            else {
-                break;
-            };
-            if self.storage.authorize_table(&table_name, &metadata.url).await? {
-                break;
-            }
-            version = self.pin_version(namespace, name).await?;
-            if version.as_ref().is_some_and(|latest| latest.digest == digest) {
-                break;
-            }
+        self.confirm_state(LookupKind::Digest, namespace, name).await
+    }
+
+    async fn poll_table(&self, namespace: &str, name: &str) -> Result<Option<TableState>> {
+        match self.observations.contains_key(&(namespace.to_owned(), name.to_owned())) {
+            true => self.confirm_state(LookupKind::RecentDigest, namespace, name).await,
+            false => Ok(None),
         }
-        Ok(version.map(|version| version.state))
+    }
+
+    /// A poll costs the service as much as a lookup.
+    fn has_cheap_polls(&self) -> bool {
+        false
     }
 
     fn create_committer(&self) -> Arc<dyn Committer> {
@@ -377,11 +427,13 @@ impl Backend for MetastoreBackend {
 
     async fn answer_peer(
         &self,
-        _: LookupKind,
+        kind: LookupKind,
         namespace: &str,
         name: &str,
     ) -> Result<LookupAnswer> {
-        Ok(LookupAnswer::Digest(self.pin_version(namespace, name).await?.map(|it| it.digest)))
+        Ok(LookupAnswer::Digest(
+            self.find_version(kind, namespace, name).await?.map(|it| it.digest),
+        ))
     }
 
     async fn list_namespaces(&self) -> Result<Vec<String>> {

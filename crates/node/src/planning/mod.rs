@@ -3,6 +3,7 @@
 pub(crate) mod dotted_grants;
 pub(crate) mod limiter;
 pub(crate) mod metadata;
+pub(crate) mod new_files;
 mod policy_tables;
 pub(crate) mod predictions;
 pub(crate) mod resolver;

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -12,6 +11,7 @@ use shoal_catalog::{Catalog, CatalogObject};
 use shoal_core::{Error, Result};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 /// After this time the query is planned again, where its timeout and its cancellation apply.
@@ -19,45 +19,53 @@ const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 
 type Lookup = Shared<BoxFuture<'static, Result<CatalogObject>>>;
 
-/// The predictions of one query.
+/// The predictions of one attempt to plan a query.
 pub(crate) struct Predictions {
     catalog: Arc<Catalog>,
     runtime: Handle,
     /// By namespace and name: the predicted object, and the lookup that began with the prediction.
     objects: Mutex<BTreeMap<(String, String), (CatalogObject, Lookup)>>,
-    is_refuted: AtomicBool,
+    /// `None` in the second attempt, which predicts nothing. It is cancelled once a prediction is wrong.
+    refutation: Option<CancellationToken>,
 }
 
 impl Predictions {
     pub(crate) fn new(catalog: Arc<Catalog>) -> Self {
-        let (objects, is_refuted) = Default::default();
-        Self { catalog, runtime: Handle::current(), objects, is_refuted }
+        let (objects, refutation) = (Mutex::default(), Some(CancellationToken::new()));
+        Self { catalog, runtime: Handle::current(), objects, refutation }
     }
 
-    /// Like [`Catalog::pin_object`] once [`Self::check_objects`] has returned false. Before that, no
-    /// plan or error that depends on the object may be used unless that returns true.
+    /// Returns the instance for the second attempt, which uses the answers of this one's lookups.
+    pub(crate) fn create_exact_copy(&self) -> Self {
+        let objects = Mutex::new(self.objects.lock().clone());
+        Self { objects, refutation: None, ..Self::new(Arc::clone(&self.catalog)) }
+    }
+
+    /// Like [`Catalog::pin_object`], but no plan or error that depends on the object may be used unless
+    /// [`Self::check_objects`] then returns true.
     pub(crate) async fn pin_object(&self, namespace: &str, name: &str) -> Result<CatalogObject> {
         let key = (namespace.to_owned(), name.to_owned());
-        let is_refuted = self.is_refuted();
         let earlier = self.objects.lock().get(&key).cloned();
         if let Some((predicted, lookup)) = earlier {
-            return if is_refuted { lookup.await } else { Ok(predicted) };
+            return if self.refutation.is_some() { Ok(predicted) } else { lookup.await };
         }
-        let Some(predicted) = self.catalog.predict_object(namespace, name).filter(|_| !is_refuted)
-        else {
+        let predict_object = |it| Some((it, self.catalog.predict_object(namespace, name)?));
+        let Some((refutation, predicted)) = self.refutation.clone().and_then(predict_object) else {
             return self.catalog.pin_object(namespace, name).await;
         };
         let (catalog, (namespace, name)) = (Arc::clone(&self.catalog), key.clone());
-        let task = self.runtime.spawn(async move { catalog.pin_object(&namespace, &name).await });
+        let expected = predicted.clone();
+        let task = self.runtime.spawn(async move {
+            let outcome = catalog.pin_object(&namespace, &name).await;
+            if !is_confirmed(&expected, &outcome) {
+                refutation.cancel();
+            }
+            outcome
+        });
         let lookup = AbortOnDropHandle::new(task).map(|outcome| {
             outcome.map_err(|error| Error::internal(format!("a table's lookup failed: {error}")))?
         });
         Ok(self.objects.lock().entry(key).or_insert((predicted, lookup.boxed().shared())).0.clone())
-    }
-
-    /// Returns whether [`Self::check_objects`] has returned false, which it then always does.
-    pub(crate) fn is_refuted(&self) -> bool {
-        self.is_refuted.load(Ordering::Relaxed)
     }
 
     /// Returns whether [`Self::check_objects`] would wait.
@@ -65,20 +73,37 @@ impl Predictions {
         self.objects.lock().values().any(|(_, lookup)| lookup.clone().now_or_never().is_none())
     }
 
-    /// Returns whether each predicted object was current at some moment since its prediction.
+    /// Returns whether each object that [`Self::pin_object`] has returned was current at some moment since
+    /// that call began. Once it has returned false, [`Self::run_with_check`] returns `None`.
     pub(crate) async fn check_objects(&self) -> bool {
+        let Some(refutation) = &self.refutation else { return true };
         let objects = Vec::from_iter(self.objects.lock().values().cloned());
-        if objects.is_empty() || self.is_refuted() {
-            return !self.is_refuted();
-        }
-        let checks = objects.into_iter().map(async |(predicted, lookup)| {
-            lookup.await.is_ok_and(|current| current.is_same_version(&predicted))
-        });
+        let checks = (objects.into_iter())
+            .map(async |(predicted, lookup)| is_confirmed(&predicted, &lookup.await));
         let verdicts = timeout(CHECK_TIMEOUT, join_all(checks)).await;
-        let are_current = verdicts.is_ok_and(|it| !it.contains(&false));
-        self.is_refuted.fetch_or(!are_current, Ordering::Relaxed);
-        let outcome = if are_current { "confirmed" } else { "refuted" };
-        metrics::counter!("shoal_catalog_predictions_total", "outcome" => outcome).increment(1);
-        are_current
+        if !verdicts.is_ok_and(|it| !it.contains(&false)) {
+            refutation.cancel();
+        }
+        !refutation.is_cancelled()
     }
+
+    /// Returns the output of `attempt` if all its predictions were right. It drops `attempt` as soon as
+    /// one is wrong.
+    pub(crate) async fn run_with_check<T>(&self, attempt: impl Future<Output = T>) -> Option<T> {
+        let checked_attempt = async {
+            let output = attempt.await;
+            self.check_objects().await.then_some(output)
+        };
+        let refutation = self.refutation.clone().unwrap_or_default();
+        let output = refutation.run_until_cancelled(checked_attempt).await.flatten();
+        if !self.objects.lock().is_empty() {
+            let outcome = if output.is_some() { "confirmed" } else { "refuted" };
+            metrics::counter!("shoal_catalog_predictions_total", "outcome" => outcome).increment(1);
+        }
+        output
+    }
+}
+
+fn is_confirmed(predicted: &CatalogObject, outcome: &Result<CatalogObject>) -> bool {
+    outcome.as_ref().is_ok_and(|current| current.is_same_version(predicted))
 }

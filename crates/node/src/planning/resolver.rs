@@ -334,7 +334,7 @@ impl TableResolver for SnapshotRecorder<'_> {
         let create = async {
             let binding = create.await?;
             match self.predictions {
-                Some(it) if !it.is_refuted() && !it.check_objects().await => {
+                Some(it) if !it.check_objects().await => {
                     Err(Error::internal("a view was bound to a stale table"))
                 }
                 _ => Ok(binding),

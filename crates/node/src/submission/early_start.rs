@@ -20,25 +20,33 @@ impl NodeService {
     ) -> Result<PlannedSubmission> {
         let predictions = Arc::new(Predictions::new(Arc::clone(&self.planner.tables.catalog)));
         let started_at = Instant::now();
-        let plan = |request| {
-            let (retention, predictions) = (self.result_retention, Some(Arc::clone(&predictions)));
-            self.plan_submission(request, query_id, false, retention, predictions, started_at)
+        let plan = |request, predictions| {
+            let retention = self.result_retention;
+            self.plan_submission(request, query_id, false, retention, Some(predictions), started_at)
         };
-        let mut outcome = plan(request.clone()).await;
-        if let Ok(planned) = &mut outcome
-            && planned.submission.header.followed_key.is_none()
-            && predictions.is_pending()
-        {
-            // Workers would mix the outputs of two plans that have one ID.
-            Arc::make_mut(&mut planned.submission.header).query_id = self.create_query_id();
-            let early_start = self.control.start_early(planned.submission.clone()).await;
-            planned.early_start = early_start.inspect_err(|it| planned.role.record_refusal(it))?;
+        let start_early = async {
+            let mut planned = plan(request.clone(), Arc::clone(&predictions)).await?;
+            if planned.submission.header.followed_key.is_none() && predictions.is_pending() {
+                // Workers would mix the outputs of two plans that have one ID.
+                Arc::make_mut(&mut planned.submission.header).query_id = self.create_query_id();
+                let early_start = self.control.start_early(planned.submission.clone()).await;
+                planned.early_start =
+                    early_start.inspect_err(|it| planned.role.record_refusal(it))?;
+            }
+            Ok((planned, predictions.is_pending()))
+        };
+        // A refuted attempt is dropped first: its role may hold the lock for which the next plan waits.
+        if let Some(outcome) = predictions.run_with_check(Box::pin(start_early)).await {
+            return outcome.map(|(mut planned, has_waited)| {
+                if has_waited {
+                    planned.times.extend_catalog_time(started_at.elapsed());
+                }
+                planned
+            });
         }
-        if predictions.check_objects().await {
-            return outcome;
-        }
-        // Its role may hold the lock for which the next plan waits.
-        drop(outcome);
-        plan(request).await
+        let refuted_time = started_at.elapsed();
+        let mut planned = plan(request, Arc::new(predictions.create_exact_copy())).await?;
+        planned.times.record_refuted_attempt(refuted_time);
+        Ok(planned)
     }
 }

@@ -28,6 +28,7 @@ pub use self::file_url::{contains_uuid, find_uuid, get_url_suffix, is_same_data_
 pub(crate) use self::filter::add_row_filters;
 pub(crate) use self::ids::GroupKeys;
 pub(crate) use self::mask::{DeleteMask, LiveRows, RowFilter};
+use crate::Split;
 
 /// A Parquet file of position deletes or equality deletes, or a Puffin file of deletion vectors.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,6 +41,17 @@ pub struct DeleteFile {
     pub generation: u64,
     /// See [`Split::file_row_count`](crate::Split::file_row_count).
     pub row_count: Option<u64>,
+}
+
+impl DeleteFile {
+    /// Creates the split that reads all of a Parquet file.
+    pub fn create_split(&self) -> Split {
+        Split {
+            generation: self.generation,
+            file_row_count: self.row_count,
+            ..Split::new(self.url.clone(), self.file_size.max(1), 0)
+        }
+    }
 }
 
 /// Delete files that have one scope and one key.

@@ -14,7 +14,7 @@ use crate::error::{create_corrupt_error, run_decoder};
 use crate::loader::{Loader, SharedScan};
 use crate::memory::Reservation;
 use crate::stream::yield_once;
-use crate::{ScanContext, ScanSpec, Split};
+use crate::{ScanContext, ScanSpec};
 
 /// The decoded size of the widest key.
 const ROW_BYTES: usize = 24;
@@ -30,11 +30,7 @@ pub(super) async fn read_delete_files(
     let consumer = format!("decoding the delete files of one partition of {}", spec.table_name);
     let (mut reservation, mut memory_bytes) = (Reservation::default(), 0);
     context.counters.delete_loads.increment(files.len() as u64);
-    let splits = files.iter().map(|file| Split {
-        generation: file.generation,
-        file_row_count: file.row_count,
-        ..Split::new(file.url.clone(), file.file_size.max(1), 0)
-    });
+    let splits = files.iter().map(DeleteFile::create_split);
     let mut loader = Loader::new(Arc::new(SharedScan::new(Arc::new(spec), None)), splits.collect());
     while loader.has_input() {
         loader.load_row_groups(context).await?;
