@@ -15,7 +15,7 @@ use datafusion::physical_expr::expressions::{
     BinaryExpr, CastExpr, Column, InListExpr, LikeExpr, Literal,
 };
 use datafusion::physical_expr::utils::collect_columns;
-use datafusion::physical_expr::{PhysicalExprRef, split_conjunction};
+use datafusion::physical_expr::{PhysicalExprRef, conjunction_opt, split_conjunction};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::filter::FilterExec;
@@ -24,13 +24,14 @@ use datafusion::physical_plan::statistics::{StatisticsArgs, StatisticsContext};
 use datafusion::physical_plan::unnest::UnnestExec;
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
+use shoal_scan::TableScanExec;
 
 use crate::PlanRef;
 use crate::analysis::{list_operators, list_scans, read_integer};
 use crate::nesting::run_with_stack;
 use crate::operators::OperatorExec;
 use crate::operators::key_filter::KeyFilter;
-use crate::split::{Join, SIDES, list_output_expressions};
+use crate::split::{Join, SIDES, list_output_expressions, reindex_columns};
 
 /// The assumed size of a value of variable length.
 const VARIABLE_WIDTH_BYTES: usize = 32;
@@ -111,6 +112,11 @@ impl Estimator {
         self.with_filter_model(FilterModel::Typical).estimate_typical_bytes(plan)
     }
 
+    /// Like [`Self::estimate_rows`], for a tenant or an ID that is not among the most frequent.
+    pub(crate) fn estimate_selective_rows(&self, plan: &PlanRef) -> f64 {
+        self.with_filter_model(FilterModel::Typical).estimate_rows(plan)
+    }
+
     pub(crate) fn estimate_rows(&self, plan: &PlanRef) -> f64 {
         self.estimate(plan).row_count
     }
@@ -171,7 +177,26 @@ impl Estimator {
         // The share of its own keys that the source has kept bounds the share of the other's.
         let total_count =
             self.count_join_keys(join).max(source.bound_value_count(&keys[..keys.len().min(1)]));
-        (key_count.min(source.row_count) / total_count).min(1.0)
+        let common_share = self.estimate_common_share(join.get_input(side.negate()), join.get_input(side));
+        (key_count.min(source.row_count) / total_count / common_share).min(1.0)
+    }
+
+    /// Returns the share of the rows of a scan in `source` that pass the conditions that a scan in
+    /// `target` has too, such as one on a tenant. Those keep the same keys on both sides of a join.
+    fn estimate_common_share(&self, source: &PlanRef, target: &PlanRef) -> f64 {
+        let list_conditions = |scan: &TableScanExec| {
+            let conditions = scan.get_predicate().into_iter().flat_map(split_conjunction);
+            // Two scans have a column at different indexes.
+            let add_key = |it: &PhysicalExprRef| Some((reindex_columns(it, |_| 0).ok()?, it.clone()));
+            conditions.filter_map(add_key).collect_vec()
+        };
+        let target_keys = list_scans(target).flat_map(list_conditions).map(|it| it.0).collect_vec();
+        let estimate_share = |operator: &PlanRef| {
+            let conditions = list_conditions(operator.downcast_ref()?).into_iter();
+            let common = conditions.filter(|it| target_keys.contains(&it.0)).map(|it| it.1);
+            Some(self.estimate(operator).estimate_share(&conjunction_opt(common)?, self.filter_model))
+        };
+        list_operators(source).filter_map(estimate_share).fold(1.0, f64::min)
     }
 
     /// Returns the number of keys that the rows of `join` are drawn from. Those of one side are assumed
@@ -196,19 +221,24 @@ impl Estimator {
         count.clamp(left.min(right), left.max(right))
     }
 
+    /// Returns the number of values of `keys` in `input`, if a key without bounds has few.
+    pub(crate) fn guess_key_count(&self, input: &PlanRef, keys: &[PhysicalExprRef]) -> f64 {
+        let input = self.estimate(input);
+        // A text key beside an ID is usually an attribute of it.
+        let mut counts = [1.0, 1.0];
+        for key in keys {
+            match input.find_domain(key) {
+                Domain { max_value_count, bounds: Some(_), .. } => counts[0] *= max_value_count,
+                Domain { bounds: None, .. } => counts[1] *= TYPICAL_KEY_COUNT,
+            }
+        }
+        f64::max(counts[0], counts[1])
+    }
+
     /// Returns infinity if some rows of `plan` have passed through no aggregate.
     fn guess_group_count(&self, plan: &PlanRef) -> f64 {
         if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
-            let input = self.estimate(aggregate.input());
-            // A text key beside an ID is usually an attribute of it.
-            let mut counts = [1.0, 1.0];
-            for (key, _) in aggregate.group_expr().expr() {
-                match input.find_domain(key) {
-                    Domain { max_value_count, bounds: Some(_), .. } => counts[0] *= max_value_count,
-                    Domain { bounds: None, .. } => counts[1] *= TYPICAL_KEY_COUNT,
-                }
-            }
-            return f64::max(counts[0], counts[1]);
+            return self.guess_key_count(aggregate.input(), &aggregate.group_expr().input_exprs());
         }
         let guess_child = |child| run_with_stack(|| self.guess_group_count(child));
         plan.children().into_iter().map(guess_child).reduce(f64::max).unwrap_or(f64::INFINITY)

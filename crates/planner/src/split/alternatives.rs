@@ -5,11 +5,14 @@
 //! the plan whose assumptions hold, so it needs no planner, and no stage has two meanings.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use datafusion::common::Result;
 use shoal_core::{InputMode, StageIndex, StageInput};
 
 use super::Splitter;
+use super::key_pruning::prune_by_join_keys;
+use super::self_joins::rewrite_self_joins;
 use super::shared_stages::SharedStages;
 use crate::analysis::count_splits;
 use crate::stages::StagedPlan;
@@ -74,6 +77,7 @@ impl Assumptions {
 
 /// Splits a normalised plan.
 pub(crate) fn split_into_stages(plan: &PlanRef, options: &SplitOptions) -> Result<StagedPlan> {
+    let plan = &prune_by_join_keys(rewrite_self_joins(Arc::clone(plan), options)?, options)?;
     let mut max_added_count =
         MAX_ALTERNATIVE_COUNT.min(MAX_REPEATED_SPLIT_COUNT / count_splits(plan).max(1));
     let (mut shared, mut roots) = (SharedStages::default(), Vec::new());

@@ -133,7 +133,7 @@ pub(super) fn inline_columns(
 }
 
 /// Returns `expression` with column `map_index(i)` in place of column `i`.
-pub(super) fn reindex_columns(
+pub(crate) fn reindex_columns(
     expression: &PhysicalExprRef,
     map_index: impl Fn(usize) -> usize,
 ) -> Result<PhysicalExprRef> {

@@ -7,6 +7,7 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 
 use crate::PlanRef;
+use crate::operators::{Concat, OperatorExec};
 
 /// The indexes of the columns whose hash selected each row's bucket, in the order of hashing.
 pub(super) type KeyColumns = Vec<usize>;
@@ -86,6 +87,11 @@ pub(super) fn trace_column(operator: &PlanRef, column: usize) -> Option<usize> {
         find_column(group_by.expr().iter().map(|(key, _)| key), column)
             .filter(|_| !group_by.has_grouping_set())
     } else {
-        None
+        is_identity(operator).then_some(column)
     }
+}
+
+/// Returns whether `operator` is a union of one input, which only hides the order of its rows.
+pub(super) fn is_identity(operator: &PlanRef) -> bool {
+    operator.is::<OperatorExec<Concat>>() && operator.children().len() == 1
 }

@@ -10,16 +10,15 @@ use datafusion::physical_plan::aggregates::{
     AggregateExec, AggregateInputMode, AggregateMode, AggregateOutputMode,
 };
 
-use super::columns::ComputedColumns;
 use super::distinct::{can_expand_distinct, expand_distinct, separate_first_argument};
 use super::distinct_lists::can_divide_lists;
 use super::distribution::{Distribution, trace_column};
 use super::exchange::restore_order;
-use super::sampling::{Density, RoutedInput, can_route};
+use super::sampling::can_route;
 use super::top_per_key::find_first_value_order;
 use super::window::{DivisibleWindow, list_window_functions};
 use super::{Splitter, Subplan};
-use crate::PlanRef;
+use crate::{PlanRef, SkewHandling};
 use crate::analysis::has_volatile_expression;
 use crate::estimates::estimate_scanned_bytes;
 use crate::operators::compile_vector_step;
@@ -122,14 +121,11 @@ impl Splitter<'_> {
         let input = self.split(aggregate.input(), false)?;
         if has_whole_groups(&input, &keys) {
             return input.append(plan);
-        } else if self.assumptions.can_measure() && can_route(&input.plan.schema(), &keys, &[]) {
-            let mut columns = ComputedColumns::new(&input.plan);
-            let layout = self.create_layout(&mut columns, &keys, &[]);
-            let rows = Subplan { plan: columns.into_plan()?, ..input.clone() };
-            let cells = self.add_own_cells(&RoutedInput { rows, layout }, Density::Sparse)?;
-            if !self.has_hot_keys(&cells) {
-                return self.shuffle_rows(input, keys).append(plan);
-            }
+        } else if self.assumptions.can_measure()
+            && can_route(&input.plan.schema(), &keys, &[])
+            && !self.sample_hot_keys(&input, &keys)?
+        {
+            return self.shuffle_rows(input, keys).append(plan);
         }
         self.aggregate_in_two_phases(aggregate, input)
     }
@@ -205,7 +201,13 @@ impl Splitter<'_> {
         is_ordered: bool,
     ) -> Result<Subplan> {
         let (top, divisible) = (self.take_rank_limit(plan), DivisibleWindow::from_plan(plan));
-        if (top.is_none() && divisible.is_none()) || !self.should_handle_skew(plan.children()[0]) {
+        // A semi join makes the estimated input far too small, and a needless rank limit costs little.
+        let is_large_ranking = top.is_some()
+            && self.options.skew_handling != SkewHandling::Off
+            && estimate_scanned_bytes(plan) >= self.options.min_sampled_bytes;
+        if (top.is_none() && divisible.is_none())
+            || !is_large_ranking && !self.should_handle_skew(plan.children()[0])
+        {
             return self.split_ordered_groups(plan, keys, is_ordered);
         }
         let (mut input, needs_sort) = self.split_unsorted_input(plan, is_ordered)?;

@@ -61,13 +61,17 @@ impl<'a> Join<'a> {
             .collect()
     }
 
+    /// Returns the type of the equivalent join whose left input is the one on `side`.
+    pub(super) fn get_type_from(&self, side: JoinSide) -> JoinType {
+        if side == JoinSide::Left { self.join_type } else { self.join_type.swap() }
+    }
+
     /// Returns whether each row of `side` produces its output from the whole other input alone,
     /// and the other input produces none by itself. Only then may `side` be divided arbitrarily,
     /// and only then are its columns never padded with NULL.
     pub(super) fn is_driven_by(&self, side: JoinSide) -> bool {
         use JoinType::{Inner, Left, LeftAnti, LeftMark, LeftSemi};
-        let join_type = if side == JoinSide::Left { self.join_type } else { self.join_type.swap() };
-        matches!(join_type, Inner | Left | LeftSemi | LeftAnti | LeftMark)
+        matches!(self.get_type_from(side), Inner | Left | LeftSemi | LeftAnti | LeftMark)
     }
 
     pub(super) fn can_broadcast(&self, side: JoinSide) -> bool {
@@ -78,8 +82,7 @@ impl<'a> Join<'a> {
     /// Returns whether a row of `side` that matches no other has no effect.
     pub(super) fn drops_unmatched_rows(&self, side: JoinSide) -> bool {
         use JoinType::{Full, Left, LeftAnti, LeftMark};
-        let join_type = if side == JoinSide::Left { self.join_type } else { self.join_type.swap() };
-        !matches!(join_type, Full | Left | LeftAnti | LeftMark) && !self.is_null_aware
+        !matches!(self.get_type_from(side), Full | Left | LeftAnti | LeftMark) && !self.is_null_aware
     }
 
     /// Returns whether a NULL key matches another.
@@ -283,7 +286,7 @@ impl Splitter<'_> {
             return Ok(Subplan::in_single_task(plan));
         }
         let inputs = [left, right];
-        if self.should_route_join(join, &inputs) {
+        if self.should_route_join(join, &inputs) && self.may_have_hot_keys(join, &inputs)? {
             return self.split_routed_join(join, inputs);
         }
         let [left, right] = inputs;

@@ -5,10 +5,13 @@ use std::sync::Arc;
 use datafusion::common::{JoinSide, Result};
 use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::limit::GlobalLimitExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
 use itertools::Itertools;
 
-use super::columns::{ComputedColumns, list_output_expressions, project_expressions};
-use super::distribution::{Distribution, get_key_columns};
+use super::columns::{ComputedColumns, list_columns, list_output_expressions, project_expressions};
+use super::distribution::{Distribution, get_column_index, get_key_columns, is_identity};
+use super::grouping::get_window_keys;
 use super::join::{Join, SIDES};
 use super::{Splitter, Subplan};
 use crate::PlanRef;
@@ -24,6 +27,8 @@ pub(super) const MAX_PASSED_SHARE: f64 = 0.35;
 const MAX_SOURCE_COST_RATIO: u64 = 4;
 /// An aggregate with fewer groups costs less than a filter, which would keep it from being fused.
 const MIN_FILTERED_GROUP_COUNT: f64 = 500_000.0;
+/// The same for the rows of a window's sort.
+const MIN_FILTERED_SORT_ROW_COUNT: f64 = 100_000.0;
 
 /// Returns a plan whose rows are filtered by the given keys.
 type ApplyFilter<'a> = &'a dyn Fn(&PlanRef, &[PhysicalExprRef]) -> Result<PlanRef>;
@@ -65,6 +70,7 @@ impl Splitter<'_> {
         // Estimates err upwards, and a source that is too large gives no filter.
         let is_profitable = || {
             self.estimator.estimate_matched_share(join, side) <= MAX_PASSED_SHARE
+                && !self.is_reduced_by(target, source)
                 && self.estimator.estimate_rows(source) <= 2.0 * MAX_KEY_COUNT as f64
                 && estimate_scanned_bytes(source) / MAX_SOURCE_COST_RATIO
                     <= estimate_scanned_bytes(target)
@@ -123,7 +129,7 @@ impl Splitter<'_> {
         self.filter_inputs(plan, keys, filter, true)?.map_or_else(|| (filter.apply)(plan, keys), Ok)
     }
 
-    /// Applies the filter below a large aggregate or a shuffled join in `plan`, if `keys` pass through one.
+    /// Applies the filter below a large aggregate, window or shuffled join in `plan`, if `keys` pass through one.
     pub(super) fn push_key_filter(
         &self,
         plan: &PlanRef,
@@ -152,6 +158,11 @@ impl Splitter<'_> {
         let should_pass = if plan.is::<AggregateExec>() {
             self.options.forces_join_rewrites
                 || self.estimator.estimate_rows(plan) >= MIN_FILTERED_GROUP_COUNT
+        } else if plan.is::<SortExec>() {
+            // An incremental run follows the changes of a window only directly above a scan.
+            !self.options.is_incremental
+                && (self.options.forces_join_rewrites
+                    || self.estimator.estimate_rows(plan) >= MIN_FILTERED_SORT_ROW_COUNT)
         } else {
             join.is_some() && (is_profitable || build_side.is_none())
         };
@@ -164,8 +175,9 @@ impl Splitter<'_> {
                 _ if indexed_side.or(build_side).is_some_and(|side| side as usize == index) => {
                     Ok(None)
                 }
-                true => self.apply_key_filter(child, &keys, filter).map(Some),
-                false => self.filter_inputs(child, &keys, filter, is_profitable),
+                // A filter above a sort would have to keep its order.
+                true if !has_order(child) => self.apply_key_filter(child, &keys, filter).map(Some),
+                _ => self.filter_inputs(child, &keys, filter, is_profitable || should_pass),
             })?;
             if let Some(filtered) = filtered {
                 (children[index], is_filtered) = (filtered, true);
@@ -181,18 +193,33 @@ pub(super) fn trace_keys(
     plan: &PlanRef,
     keys: &[PhysicalExprRef],
 ) -> Vec<(usize, Vec<PhysicalExprRef>)> {
-    let is_unordered = !has_limit(plan) && !plan.children().into_iter().any(has_order);
-    let Some(columns) = get_key_columns(keys).filter(|_| is_unordered) else { return Vec::new() };
+    if has_limit(plan) { Vec::new() } else { trace_key_values(plan, keys) }
+}
+
+/// Like [`trace_keys`], but ignores a limit of `plan`, which dropping a value could affect.
+pub(super) fn trace_key_values(
+    plan: &PlanRef,
+    keys: &[PhysicalExprRef],
+) -> Vec<(usize, Vec<PhysicalExprRef>)> {
+    let Some(columns) = get_key_columns(keys) else { return Vec::new() };
     if let Some(join) = Join::from_plan(plan) {
         let Some((side, keys)) = join.trace_columns(&columns) else { return Vec::new() };
         let other = join.find_equal_keys(side, &keys).map(|keys| (side.negate() as usize, keys));
         return [(side as usize, keys)].into_iter().chain(other).collect();
+    }
+    if let Some(partition_keys) = get_window_keys(plan) {
+        let is_partition_key =
+            |&column: &usize| partition_keys.iter().any(|it| get_column_index(it) == Some(column));
+        return Vec::from_iter(columns.iter().all(is_partition_key).then(|| (0, keys.to_vec())));
     }
     let outputs = match plan.downcast_ref::<AggregateExec>() {
         Some(it) if it.group_expr().has_grouping_set() || it.limit_options().is_some() => {
             Vec::new()
         }
         Some(aggregate) => aggregate.group_expr().input_exprs(),
+        None if plan.is::<SortExec>() || plan.is::<GlobalLimitExec>() || is_identity(plan) => {
+            list_columns(&plan.children()[0].schema())
+        }
         None => list_output_expressions(plan).unwrap_or_default(),
     };
     let keys: Option<Vec<_>> = columns.iter().map(|&it| outputs.get(it).cloned()).collect();

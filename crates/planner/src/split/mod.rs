@@ -16,6 +16,7 @@ mod distinct_lists;
 mod distribution;
 mod eager_aggregation;
 mod exchange;
+mod filtered_scan;
 mod gathered_groups;
 mod grouping;
 mod indexed_join;
@@ -23,6 +24,7 @@ mod join;
 mod join_order;
 mod joined_tables;
 mod key_filter;
+mod key_pruning;
 mod key_ranges;
 mod null_aware_join;
 mod null_safe_keys;
@@ -31,6 +33,7 @@ mod percentile_readers;
 mod rows;
 mod sampling;
 mod scan_filters;
+mod self_joins;
 mod semi_join_reduction;
 mod shared_stages;
 mod skewed_join;
@@ -62,7 +65,7 @@ use shoal_scan::TableScanExec;
 use self::alternatives::Assumptions;
 pub(crate) use self::alternatives::split_into_stages;
 pub use self::columns::list_columns;
-pub(crate) use self::columns::list_output_expressions;
+pub(crate) use self::columns::{list_output_expressions, reindex_columns};
 use self::distribution::{Distribution, trace_column};
 use self::grouping::get_window_keys;
 pub(crate) use self::join::{Join, SIDES};
@@ -144,7 +147,8 @@ struct Splitter<'a> {
     assumptions: Assumptions,
     /// The inputs of joins that have been split, each with the result.
     split_inputs: Vec<(PlanRef, Subplan)>,
-    semi_join_reduction_count: usize,
+    /// The subplans by whose keys an added semi join filters another.
+    key_sources: Vec<PlanRef>,
     stages: Vec<PlannedStage>,
 }
 
@@ -167,7 +171,7 @@ impl<'a> Splitter<'a> {
             rank_limits: Vec::new(),
             assumptions,
             split_inputs: Vec::new(),
-            semi_join_reduction_count: 0,
+            key_sources: Vec::new(),
             stages: Vec::new(),
         }
     }
@@ -283,6 +287,9 @@ impl<'a> Splitter<'a> {
     /// Branches of one kind share their tasks. Otherwise all of them are spread over the buckets,
     /// because a branch that belongs to no task would run once in every batch.
     fn split_union(&mut self, plan: &PlanRef) -> Result<Subplan> {
+        if let [branch] = plan.children()[..] {
+            return self.split(branch, false)?.append(plan);
+        }
         let branches = (plan.children().into_iter())
             .map(|child| self.split(child, false))
             .collect::<Result<Vec<_>>>()?;

@@ -131,6 +131,19 @@ impl Splitter<'_> {
         self.add_cell_stages(&[(input, sampled)], false, density)
     }
 
+    /// Returns false if this plan is for the case that a sample of `input` has no hot value of `keys`.
+    pub(super) fn sample_hot_keys(
+        &mut self,
+        input: &Subplan,
+        keys: &[PhysicalExprRef],
+    ) -> Result<bool> {
+        let mut columns = ComputedColumns::new(&input.plan);
+        let layout = self.create_layout(&mut columns, keys, &[]);
+        let rows = Subplan { plan: columns.into_plan()?, ..input.clone() };
+        let cells = self.add_own_cells(&RoutedInput { rows, layout }, Density::Sparse)?;
+        Ok(self.has_hot_keys(&cells))
+    }
+
     /// Returns false if this plan is for the case that the leaf `cells` has no rows.
     pub(super) fn has_hot_keys(&mut self, cells: &PlanRef) -> bool {
         let stage = Exchange::from_plan(cells).expect("cells are broadcast").get_input().stage;

@@ -36,6 +36,22 @@ impl Splitter<'_> {
             && self.should_handle_skew(join.get_input(larger))
     }
 
+    /// Returns false if this plan is for the case that one of `inputs` can stay in its buckets, because
+    /// a sample of the other has no hot key. Routing would compute it again and shuffle it.
+    pub(super) fn may_have_hot_keys(&mut self, join: &Join, inputs: &[Subplan; 2]) -> Result<bool> {
+        let side = self.find_larger_side(join);
+        let (input, other) = (&inputs[side as usize], &inputs[side.negate() as usize]);
+        let key_indexes = other.distribution.find_hashed_subset(&join.get_keys(side.negate()));
+        let is_scan = matches!(input.distribution, Distribution::Scan(_));
+        let Some(key_indexes) = key_indexes.filter(|_| is_scan && self.assumptions.can_measure())
+        else {
+            return Ok(true);
+        };
+        let keys = join.get_keys(side);
+        let keys: Vec<_> = key_indexes.iter().map(|&index| Arc::clone(&keys[index])).collect();
+        self.sample_hot_keys(input, &keys)
+    }
+
     pub(super) fn split_routed_join(
         &mut self,
         join: &Join,

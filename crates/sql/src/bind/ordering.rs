@@ -244,7 +244,16 @@ impl Binder<'_> {
             query = self.remove_duplicates(query)?;
         }
         let mut keys = ordering.list_sort_keys(&query.columns)?;
-        if !ordering.distinct_indexes.is_empty() {
+        let key_count = ordering.distinct_indexes.len();
+        if (1..keys.len()).contains(&key_count) {
+            // Conditions and joins on the keys can pass a window, but not the aggregate of `DistinctOn`.
+            let call = row_number().partition_by(ordering.list_distinct_keys(&query.columns)?);
+            let call = call.order_by(keys.split_off(key_count)).build()?;
+            let mut namer = self.namespace.create_namer_above(query.plan.schema());
+            let column = namer.create_column("row_number");
+            let plan = add_window(query.plan, call, &column)?;
+            query.plan = add_filter(plan, [Expr::Column(column).eq(lit(1_u64))])?;
+        } else if key_count > 0 {
             let distinct_keys = ordering.list_distinct_keys(&query.columns)?;
             let mut outputs = list_columns(query.plan.schema());
             outputs.truncate(targets.output_count);

@@ -51,7 +51,8 @@ pub(crate) fn push_down_filter(
     }
     let (fixed, movable): (Vec<_>, Vec<_>) = conditions.into_iter().partition(|it| {
         count_copied_nodes(it, input) > MAX_COPIED_NODE_COUNT
-            || is_except(input) && can_expr_fail(it, input.schema())
+            || (is_except(input) || stays_above_window(it, input))
+                && can_expr_fail(it, input.schema())
     });
     if fixed.is_empty() {
         return push_down_conditions(plan, apply_rule);
@@ -67,6 +68,18 @@ pub(crate) fn push_down_filter(
 fn is_except(operator: &LogicalPlan) -> bool {
     matches!(operator, LogicalPlan::Join(join)
         if join.join_type == JoinType::LeftAnti && join.null_equality == NullEquality::NullEqualsNull)
+}
+
+/// Returns whether `operator` is a window and `condition` reads more than its partition keys. If such
+/// a condition can fail, it must not be merged with a limit on the rank.
+fn stays_above_window(condition: &Expr, operator: &LogicalPlan) -> bool {
+    let LogicalPlan::Window(window) = operator else { return false };
+    let is_partition_key = |node: &Expr| {
+        window.window_expr.iter().all(|call| {
+            any_node(call, |it| matches!(it, Expr::WindowFunction(it) if it.params.partition_by.contains(node)))
+        })
+    };
+    any_node(condition, |node| node.try_as_col().is_some() && !is_partition_key(node))
 }
 
 /// Returns by how much `condition` would grow below `operator`, beyond one copy of each definition.
