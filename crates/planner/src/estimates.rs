@@ -170,6 +170,11 @@ impl Estimator {
 
     /// Returns the share of the rows on `side` of `join` that have a match.
     pub(crate) fn estimate_matched_share(&self, join: &Join, side: JoinSide) -> f64 {
+        // Two aggregates of one input have the same keys.
+        let [left, right] = SIDES.map(|side| list_scans(join.get_input(side)).map(std::ptr::from_ref));
+        if left.eq(right) && list_scans(join.plan).next().is_some() {
+            return 1.0;
+        }
         let source = self.estimate(join.get_input(side.negate()));
         let keys = join.get_keys(side.negate());
         let key_count: f64 =

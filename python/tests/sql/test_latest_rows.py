@@ -83,6 +83,23 @@ RESTRICTED_QUERIES = [
     f"SELECT p.id, w.* FROM {source.format(f'({rows})')}"
     for source, rows in product(KEY_SOURCES, RESTRICTED_INPUTS)
 ]
+TOTAL_QUERIES = [
+    "SELECT id, count(*) OVER () FROM events WHERE c < 5 ORDER BY v, id LIMIT 9",
+    "SELECT id, count(*) OVER () FROM events WHERE c + v > 50",
+    """SELECT id, sum(c) FILTER (WHERE s = 'a') OVER w, max(s) OVER w FROM events
+    WINDOW w AS (PARTITION BY v, s)""",
+    """SELECT id, min(c) OVER (PARTITION BY v), count(*) OVER (PARTITION BY v ORDER BY c),
+    count(k) OVER (PARTITION BY s) FROM events""",
+    """SELECT v, n, count(*) FROM (SELECT e.v, count(*) OVER (PARTITION BY e.v) n
+    FROM events e JOIN parents p USING (k) WHERE p.id < 20) t GROUP BY v, n""",
+    """SELECT p.s, count(*), sum(DISTINCT p.id * 100 + p.v) - sum(DISTINCT p.id * 100),
+    count(DISTINCT p.v) FILTER (WHERE e.c > 7), max(e.id + 1)
+    FROM parents p LEFT JOIN events e USING (k) GROUP BY 1""",
+    """SELECT p.id, count(e.id), max(e.c) FROM parents p LEFT JOIN events e USING (k)
+    GROUP BY p.id ORDER BY p.id DESC LIMIT 5""",
+    """SELECT e.k, count(*) FROM events e JOIN parents p USING (k)
+    GROUP BY e.k ORDER BY e.k LIMIT 20""",
+]
 
 
 def generate_rows(row_count: int, rows_per_key: int) -> pa.Table:
@@ -126,7 +143,7 @@ def test_answers_equal_those_of_duckdb(connection, tables):
     with connect_reference() as reference:
         for name, rows in tables.items():
             reference.register(name, rows)
-        for sql in RANKED_QUERIES + UNRANKED_QUERIES + RESTRICTED_QUERIES:
+        for sql in RANKED_QUERIES + UNRANKED_QUERIES + RESTRICTED_QUERIES + TOTAL_QUERIES:
             expected = fetch_expected_result(reference, sql)
             assert check_query(connection, sql, expected, is_ordered=False) is None, sql
 

@@ -14,6 +14,7 @@ use super::Splitter;
 use super::key_pruning::prune_by_join_keys;
 use super::self_joins::rewrite_self_joins;
 use super::shared_stages::SharedStages;
+use super::window_totals::rewrite_window_totals;
 use crate::analysis::count_splits;
 use crate::stages::StagedPlan;
 use crate::{PlanRef, SplitOptions};
@@ -77,7 +78,8 @@ impl Assumptions {
 
 /// Splits a normalised plan.
 pub(crate) fn split_into_stages(plan: &PlanRef, options: &SplitOptions) -> Result<StagedPlan> {
-    let plan = &prune_by_join_keys(rewrite_self_joins(Arc::clone(plan), options)?, options)?;
+    let rewrites = [rewrite_self_joins, prune_by_join_keys, rewrite_window_totals];
+    let plan = &rewrites.iter().try_fold(Arc::clone(plan), |plan, rewrite| rewrite(plan, options))?;
     let mut max_added_count =
         MAX_ALTERNATIVE_COUNT.min(MAX_REPEATED_SPLIT_COUNT / count_splits(plan).max(1));
     let (mut shared, mut roots) = (SharedStages::default(), Vec::new());

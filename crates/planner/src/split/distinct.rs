@@ -11,16 +11,18 @@ use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::{case, is_not_null, lit};
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
-use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExecBuilder, PartitionMode};
+use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, HashJoinExecBuilder, PartitionMode};
 use itertools::{AllEqualValueError, Itertools};
 
 use super::columns::{
     apply_filter, create_aggregate, create_column, list_columns, name_expressions,
-    project_expressions,
+    list_read_columns, project_expressions, reindex_columns,
 };
+use super::filtered_scan::{RowOperators, has_exact_order, project_to_schema};
 use crate::PlanRef;
 use crate::analysis::{has_volatile_expression, is_deterministic};
 use crate::operators::{Concat, OperatorExec};
+use crate::ordering::rebuild_plan;
 
 /// Each distinct argument costs another pass over the rows.
 const MAX_ARGUMENT_COUNT: usize = 32;
@@ -113,6 +115,50 @@ pub(super) fn expand_distinct(
         vec![project_expressions(outer, columns)?],
         plan.schema(),
     )))
+}
+
+/// BI tools undo the repetition of rows by a join with `sum(DISTINCT f(id, amount))`. Returns such an
+/// aggregate over the distinct values of the columns that it reads, so that `f` is evaluated once for each.
+pub(super) fn deduplicate_joined_rows(
+    plan: &PlanRef,
+    aggregate: &AggregateExec,
+) -> Result<Option<PlanRef>> {
+    let functions = aggregate.aggr_expr();
+    let is_distinct_sum =
+        |it: &Arc<AggregateFunctionExpr>| it.is_distinct() && it.fun().name().ends_with("sum");
+    let is_supported = functions.iter().any(is_distinct_sum)
+        && !aggregate.group_expr().has_grouping_set()
+        && !has_volatile_expression(plan);
+    let rows = is_supported.then(|| RowOperators::from_plan(aggregate.input())).flatten();
+    let Some(rows) = rows.filter(|it| it.conditions.is_empty() && it.source.is::<HashJoinExec>())
+    else {
+        return Ok(None);
+    };
+    let is_unordered_distinct = |it: &AggregateFunctionExpr| it.is_distinct() && it.order_bys().is_empty();
+    let calls = std::iter::zip(functions, aggregate.filter_expr());
+    let operands = calls
+        .filter(|(function, _)| is_unordered_distinct(function))
+        .flat_map(|(function, filter)| function.expressions().into_iter().chain(filter.clone()));
+    let operands = operands.chain(aggregate.group_expr().input_exprs()).collect_vec();
+    let output_indexes = list_read_columns(&operands);
+    let columns = list_read_columns(output_indexes.iter().map(|&index| &rows.outputs[index]));
+    let schema = rows.source.schema();
+    if columns.is_empty() || !columns.iter().all(|&it| has_exact_order(schema.field(it).data_type())) {
+        return Ok(None);
+    } else if !functions.iter().all(|it| is_unordered_distinct(it)) {
+        return separate_functions(plan, aggregate, is_unordered_distinct);
+    }
+    let keys = name_expressions(columns.iter().map(|&it| create_column(&schema, it)).collect());
+    let (group_by, source) = (PhysicalGroupBy::new_single(keys), Arc::clone(rows.source));
+    let distinct_rows = create_single_phase(group_by, Vec::new(), Vec::new(), source)?;
+    let input_schema = aggregate.input().schema();
+    let convert_output = |(index, output)| match output_indexes.contains(&index) {
+        true => reindex_columns(output, |column| columns.range(..column).count()),
+        false => ScalarValue::try_from(input_schema.field(index).data_type()).map(lit),
+    };
+    let outputs = rows.outputs.iter().enumerate().map(convert_output).try_collect()?;
+    let input = project_to_schema(distinct_rows, outputs, &input_schema)?;
+    rebuild_plan(plan, vec![input]).map(Some)
 }
 
 /// Returns a join of two aggregates that equals `plan`: one of the functions that can be expanded, and
@@ -221,7 +267,7 @@ fn group_by_each_value(
     Ok(PhysicalGroupBy::new(expressions, nulls, (0..value_count).map(list_nulled).collect(), true))
 }
 
-fn create_single_phase(
+pub(super) fn create_single_phase(
     group_by: PhysicalGroupBy,
     functions: Vec<Arc<AggregateFunctionExpr>>,
     filters: Vec<Option<PhysicalExprRef>>,

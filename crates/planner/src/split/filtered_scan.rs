@@ -3,9 +3,11 @@
 use std::iter::zip;
 use std::sync::Arc;
 
+use arrow::datatypes::{DataType, Schema};
 use datafusion::common::Result;
 use datafusion::physical_expr::{PhysicalExprRef, conjunction_opt, split_conjunction};
 use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::statistics::{StatisticsArgs, StatisticsContext};
 use shoal_functions::fallibility::can_physical_expr_fail;
 use shoal_scan::{Split, TableScanExec};
@@ -106,3 +108,22 @@ pub(super) fn filter_rows(
         None => Ok(input),
     }
 }
+
+/// Projects `outputs` under the names of the fields of `schema`.
+pub(super) fn project_to_schema(
+    input: PlanRef,
+    outputs: Vec<PhysicalExprRef>,
+    schema: &Schema,
+) -> Result<PlanRef> {
+    let names = schema.fields().iter().map(|field| field.name().clone());
+    Ok(Arc::new(ProjectionExec::try_new(zip(outputs, names), input)?))
+}
+
+/// Returns whether a sort, `min`, `max` and a comparison agree on the values of `data_type`.
+pub(super) fn has_exact_order(data_type: &DataType) -> bool {
+    use DataType::{Boolean, Date32, Decimal128, Timestamp};
+    data_type.is_integer()
+        || data_type.is_string()
+        || matches!(data_type, Boolean | Date32 | Decimal128(..) | Timestamp(..))
+}
+

@@ -10,7 +10,7 @@ use datafusion::physical_plan::aggregates::{
     AggregateExec, AggregateInputMode, AggregateMode, AggregateOutputMode,
 };
 
-use super::distinct::{can_expand_distinct, expand_distinct, separate_first_argument};
+use super::distinct::{can_expand_distinct, deduplicate_joined_rows, expand_distinct, separate_first_argument};
 use super::distinct_lists::can_divide_lists;
 use super::distribution::{Distribution, trace_column};
 use super::exchange::restore_order;
@@ -60,6 +60,15 @@ impl Splitter<'_> {
             }
         {
             return self.split(&expanded, false);
+        }
+        if *aggregate.mode() == AggregateMode::Single
+            && !self.options.is_incremental
+            && !has_order(aggregate.input())
+            && (self.options.forces_join_rewrites
+                || estimate_scanned_bytes(plan) >= self.options.min_sampled_bytes)
+            && let Some(deduplicated) = deduplicate_joined_rows(plan, aggregate)?
+        {
+            return self.split(&deduplicated, false);
         }
         if handles_skew && !has_order(aggregate.input()) {
             if can_divide_lists(aggregate)

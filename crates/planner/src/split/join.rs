@@ -22,7 +22,7 @@ pub(crate) const SIDES: [JoinSide; 2] = [JoinSide::Left, JoinSide::Right];
 
 /// What hash, nested-loop and cross joins have in common. The left input is the build side.
 pub(crate) struct Join<'a> {
-    pub(super) plan: &'a PlanRef,
+    pub(crate) plan: &'a PlanRef,
     pub(crate) join_type: JoinType,
     keys: &'a [(PhysicalExprRef, PhysicalExprRef)],
     projection: Option<&'a [usize]>,

@@ -212,16 +212,17 @@ pub(super) fn trace_key_values(
             |&column: &usize| partition_keys.iter().any(|it| get_column_index(it) == Some(column));
         return Vec::from_iter(columns.iter().all(is_partition_key).then(|| (0, keys.to_vec())));
     }
-    let outputs = match plan.downcast_ref::<AggregateExec>() {
-        Some(it) if it.group_expr().has_grouping_set() || it.limit_options().is_some() => {
-            Vec::new()
-        }
-        Some(aggregate) => aggregate.group_expr().input_exprs(),
-        None if plan.is::<SortExec>() || plan.is::<GlobalLimitExec>() || is_identity(plan) => {
-            list_columns(&plan.children()[0].schema())
-        }
-        None => list_output_expressions(plan).unwrap_or_default(),
+    let outputs = match plan.is::<SortExec>() || plan.is::<GlobalLimitExec>() || is_identity(plan) {
+        true => list_columns(&plan.children()[0].schema()),
+        false => list_output_expressions(plan).or_else(|| list_group_keys(plan)).unwrap_or_default(),
     };
     let keys: Option<Vec<_>> = columns.iter().map(|&it| outputs.get(it).cloned()).collect();
     keys.filter(|keys| get_key_columns(keys).is_some()).map(|keys| (0, keys)).into_iter().collect()
+}
+
+/// If `plan` is an aggregate with one row for each value of its keys, returns them in terms of its input.
+pub(super) fn list_group_keys(plan: &PlanRef) -> Option<Vec<PhysicalExprRef>> {
+    let aggregate: &AggregateExec = plan.downcast_ref()?;
+    (!aggregate.group_expr().has_grouping_set() && aggregate.limit_options().is_none())
+        .then(|| aggregate.group_expr().input_exprs())
 }

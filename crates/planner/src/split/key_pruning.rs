@@ -20,7 +20,7 @@ use shoal_scan::{ScanSpec, Split, TableScanExec, get_field_id};
 use super::distribution::get_column_index;
 use super::join::{Join, SIDES};
 use super::key_filter::trace_key_values;
-use crate::analysis::{count_scanned_rows, has_limit};
+use crate::analysis::{count_scanned_rows, has_limit, list_operators};
 use crate::nesting::run_with_stack;
 use crate::ordering::rebuild_plan;
 use crate::{PlanRef, SplitOptions};
@@ -84,6 +84,8 @@ fn prune_input(join: &Join, side: JoinSide, options: &SplitOptions) -> Result<Op
             let is_nullable = column.scan.schema().field(column.index).is_nullable();
             if (is_profitable || options.forces_join_rewrites && kept_count < row_count)
                 && !(join.matches_nulls() && is_nullable)
+                // Another reader of the same operator may need all its files.
+                && list_operators(target).filter(|it| Arc::ptr_eq(it, column.plan)).count() == 1
             {
                 replacements.push((column.plan, column.replace_splits(splits)?));
             }

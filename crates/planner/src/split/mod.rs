@@ -43,6 +43,7 @@ mod top_per_key;
 mod top_rows;
 mod union_aggregation;
 mod window;
+mod window_totals;
 mod write;
 
 use std::collections::HashMap;

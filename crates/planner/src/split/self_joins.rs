@@ -8,7 +8,6 @@ use std::iter::zip;
 use std::sync::Arc;
 
 use arrow::compute::SortOptions;
-use arrow::datatypes::{DataType, Schema};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{JoinSide, JoinType, Result};
 use datafusion::functions_window::rank::rank_udwf;
@@ -20,7 +19,6 @@ use datafusion::physical_plan::InputOrderMode;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::joins::utils::ColumnIndex;
-use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, create_udwf_window_expr};
 use itertools::Itertools;
 
@@ -29,7 +27,7 @@ use super::columns::{
     reindex_columns, select_columns, substitute_columns,
 };
 use super::distribution::{get_column_index, get_key_columns};
-use super::filtered_scan::{RowOperators, filter_rows};
+use super::filtered_scan::{RowOperators, filter_rows, has_exact_order, project_to_schema};
 use super::join::{Join, SIDES};
 use crate::analysis::{has_limit, has_volatile_expression};
 use crate::estimates::Estimator;
@@ -39,7 +37,7 @@ use crate::ordering::{has_order, rebuild_plan, sort_plan};
 use crate::{PlanRef, SplitOptions};
 
 /// With more rows for each group, a broadcast of the groups costs less.
-const MAX_ROWS_PER_GROUP: f64 = 256.0;
+pub(super) const MAX_ROWS_PER_GROUP: f64 = 256.0;
 /// If the outer rows are a smaller share of the ranked ones, their keys restrict the aggregate instead.
 const MIN_OUTER_SHARE: f64 = 1.0 / 16.0;
 
@@ -284,23 +282,6 @@ fn project_join_output(
     let [left, right] = columns.each_ref().map(|it| it.iter().map(Some).collect_vec());
     let outputs = join.select_columns([&left, &right], None).into_iter().flatten().cloned();
     project_to_schema(rows, outputs.collect(), &join.plan.schema())
-}
-
-fn project_to_schema(
-    input: PlanRef,
-    outputs: Vec<PhysicalExprRef>,
-    schema: &Schema,
-) -> Result<PlanRef> {
-    let names = schema.fields().iter().map(|field| field.name().clone());
-    Ok(Arc::new(ProjectionExec::try_new(zip(outputs, names), input)?))
-}
-
-/// Returns whether a sort, `min`, `max` and a comparison agree on the values of `data_type`.
-fn has_exact_order(data_type: &DataType) -> bool {
-    use DataType::{Boolean, Date32, Decimal128, Timestamp};
-    data_type.is_integer()
-        || data_type.is_string()
-        || matches!(data_type, Boolean | Date32 | Decimal128(..) | Timestamp(..))
 }
 
 /// Returns whether `condition` compares `value`, and so is not true where that is NULL.

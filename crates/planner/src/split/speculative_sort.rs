@@ -17,6 +17,7 @@ use datafusion::physical_expr::{
     PhysicalExprRef, PhysicalSortExpr, conjunction, split_conjunction,
 };
 use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::statistics::{StatisticsArgs, StatisticsContext};
@@ -27,6 +28,8 @@ use shoal_scan::{ScanSpec, Split, TableScanExec, get_field_id};
 use super::columns::{create_column, list_columns, list_output_expressions};
 use super::distribution::get_column_index;
 use super::join::Join;
+use super::key_filter::list_group_keys;
+use super::key_pruning::prune_by_join_keys;
 use super::top_rows::select_top_rows;
 use super::{Splitter, Subplan};
 use crate::analysis::{count_scanned_rows, is_deterministic};
@@ -51,7 +54,7 @@ const MIN_SCANNED_ROW_COUNT: f64 = 2e6;
 const MIN_FILE_SHARE: f64 = 1.0 / 24.0;
 const MAX_FILE_SHARE: f64 = 0.4;
 
-/// An operator whose rows each derive from one row of an input, which has their first sort key.
+/// An operator whose rows each derive from rows of an input that have their first sort key.
 struct PathStep<'a> {
     operator: &'a PlanRef,
     input_index: usize,
@@ -97,7 +100,19 @@ impl Splitter<'_> {
             (step.find_joined_input())
                 .is_some_and(|it| is_forced || count_scanned_rows(it) >= MIN_JOINED_ROW_COUNT)
         };
-        let join_index = path.iter().rposition(is_large_join);
+        // A prefix of the rows below an aggregate would end within a group.
+        let group_index = path.iter().position(|step| step.operator.is::<AggregateExec>());
+        // The estimated groups err upwards, and a `LIMIT` of a few groups is often never reached.
+        let has_few_groups = |step: &PathStep| {
+            list_group_keys(step.operator).is_some_and(|keys| {
+                self.estimator.guess_key_count(step.operator.children()[0], &keys)
+                    < MIN_ROWS_PER_RESULT_ROW * limit as f64
+            })
+        };
+        if !is_forced && path.iter().any(has_few_groups) {
+            return Ok(None);
+        }
+        let join_index = path[..group_index.unwrap_or(path.len())].iter().rposition(is_large_join);
         if let Some(index) = join_index {
             let step = &path[index];
             let input = step.operator.children()[step.input_index];
@@ -147,7 +162,7 @@ impl Splitter<'_> {
             inputs[step.input_index] = plan;
             plan = rebuild_plan(step.operator, inputs)?;
         }
-        Ok(Some(plan))
+        prune_by_join_keys(plan, self.options).map(Some)
     }
 }
 
@@ -164,13 +179,14 @@ fn trace_sort_keys(sort: &SortExec) -> (Vec<PathStep<'_>>, &PlanRef) {
     let (mut path, mut operator) = (Vec::new(), sort.input());
     let mut columns = sort.expr().iter().map_while(|key| get_column_index(&key.expr)).collect_vec();
     while !has_order(operator) {
-        let (join, outputs) = (Join::from_plan(operator), list_output_expressions(operator));
+        let join = Join::from_plan(operator);
+        let outputs = list_output_expressions(operator).or_else(|| list_group_keys(operator));
         let trace_column = |&column: &usize| match &join {
             Some(join) => {
                 let (side, keys) = join.trace_columns(&[column])?;
                 Some((usize::from(side == JoinSide::Right), get_column_index(&keys[0])?))
             }
-            None => Some((0, get_column_index(&outputs.as_ref()?[column])?)),
+            None => Some((0, get_column_index(outputs.as_ref()?.get(column)?)?)),
         };
         let sources = columns.iter().map_while(trace_column).collect_vec();
         let Some(&(input_index, _)) = sources.first() else { break };

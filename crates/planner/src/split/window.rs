@@ -237,7 +237,7 @@ fn repartition_function(function: &WindowFunction, keys: &[PhysicalExprRef]) -> 
 }
 
 /// Returns the aggregate of `function` and its `FILTER`.
-fn get_aggregate(
+pub(super) fn get_aggregate(
     function: &WindowFunction,
 ) -> Option<(&AggregateFunctionExpr, Option<&PhysicalExprRef>)> {
     if let Some(plain) = function.as_any().downcast_ref::<PlainAggregateWindowExpr>() {
