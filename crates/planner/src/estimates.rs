@@ -171,7 +171,8 @@ impl Estimator {
     /// Returns the share of the rows on `side` of `join` that have a match.
     pub(crate) fn estimate_matched_share(&self, join: &Join, side: JoinSide) -> f64 {
         // Two aggregates of one input have the same keys.
-        let [left, right] = SIDES.map(|side| list_scans(join.get_input(side)).map(std::ptr::from_ref));
+        let [left, right] =
+            SIDES.map(|side| list_scans(join.get_input(side)).map(std::ptr::from_ref));
         if left.eq(right) && list_scans(join.plan).next().is_some() {
             return 1.0;
         }
@@ -182,7 +183,8 @@ impl Estimator {
         // The share of its own keys that the source has kept bounds the share of the other's.
         let total_count =
             self.count_join_keys(join).max(source.bound_value_count(&keys[..keys.len().min(1)]));
-        let common_share = self.estimate_common_share(join.get_input(side.negate()), join.get_input(side));
+        let common_share =
+            self.estimate_common_share(join.get_input(side.negate()), join.get_input(side));
         (key_count.min(source.row_count) / total_count / common_share).min(1.0)
     }
 
@@ -192,14 +194,18 @@ impl Estimator {
         let list_conditions = |scan: &TableScanExec| {
             let conditions = scan.get_predicate().into_iter().flat_map(split_conjunction);
             // Two scans have a column at different indexes.
-            let add_key = |it: &PhysicalExprRef| Some((reindex_columns(it, |_| 0).ok()?, it.clone()));
+            let add_key =
+                |it: &PhysicalExprRef| Some((reindex_columns(it, |_| 0).ok()?, it.clone()));
             conditions.filter_map(add_key).collect_vec()
         };
         let target_keys = list_scans(target).flat_map(list_conditions).map(|it| it.0).collect_vec();
         let estimate_share = |operator: &PlanRef| {
             let conditions = list_conditions(operator.downcast_ref()?).into_iter();
             let common = conditions.filter(|it| target_keys.contains(&it.0)).map(|it| it.1);
-            Some(self.estimate(operator).estimate_share(&conjunction_opt(common)?, self.filter_model))
+            Some(
+                self.estimate(operator)
+                    .estimate_share(&conjunction_opt(common)?, self.filter_model),
+            )
         };
         list_operators(source).filter_map(estimate_share).fold(1.0, f64::min)
     }

@@ -79,7 +79,8 @@ impl Assumptions {
 /// Splits a normalised plan.
 pub(crate) fn split_into_stages(plan: &PlanRef, options: &SplitOptions) -> Result<StagedPlan> {
     let rewrites = [rewrite_self_joins, prune_by_join_keys, rewrite_window_totals];
-    let plan = &rewrites.iter().try_fold(Arc::clone(plan), |plan, rewrite| rewrite(plan, options))?;
+    let plan =
+        &rewrites.iter().try_fold(Arc::clone(plan), |plan, rewrite| rewrite(plan, options))?;
     let mut max_added_count =
         MAX_ALTERNATIVE_COUNT.min(MAX_REPEATED_SPLIT_COUNT / count_splits(plan).max(1));
     let (mut shared, mut roots) = (SharedStages::default(), Vec::new());

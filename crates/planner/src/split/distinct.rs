@@ -11,12 +11,14 @@ use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::{case, is_not_null, lit};
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
-use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, HashJoinExecBuilder, PartitionMode};
+use datafusion::physical_plan::joins::{
+    CrossJoinExec, HashJoinExec, HashJoinExecBuilder, PartitionMode,
+};
 use itertools::{AllEqualValueError, Itertools};
 
 use super::columns::{
-    apply_filter, create_aggregate, create_column, list_columns, name_expressions,
-    list_read_columns, project_expressions, reindex_columns,
+    apply_filter, create_aggregate, create_column, list_columns, list_read_columns,
+    name_expressions, project_expressions, reindex_columns,
 };
 use super::filtered_scan::{RowOperators, has_exact_order, project_to_schema};
 use crate::PlanRef;
@@ -134,7 +136,8 @@ pub(super) fn deduplicate_joined_rows(
     else {
         return Ok(None);
     };
-    let is_unordered_distinct = |it: &AggregateFunctionExpr| it.is_distinct() && it.order_bys().is_empty();
+    let is_unordered_distinct =
+        |it: &AggregateFunctionExpr| it.is_distinct() && it.order_bys().is_empty();
     let calls = std::iter::zip(functions, aggregate.filter_expr());
     let operands = calls
         .filter(|(function, _)| is_unordered_distinct(function))
@@ -143,7 +146,9 @@ pub(super) fn deduplicate_joined_rows(
     let output_indexes = list_read_columns(&operands);
     let columns = list_read_columns(output_indexes.iter().map(|&index| &rows.outputs[index]));
     let schema = rows.source.schema();
-    if columns.is_empty() || !columns.iter().all(|&it| has_exact_order(schema.field(it).data_type())) {
+    if columns.is_empty()
+        || !columns.iter().all(|&it| has_exact_order(schema.field(it).data_type()))
+    {
         return Ok(None);
     } else if !functions.iter().all(|it| is_unordered_distinct(it)) {
         return separate_functions(plan, aggregate, is_unordered_distinct);

@@ -93,7 +93,8 @@ impl<'a> RowOperators<'a> {
         let statistics =
             StatisticsContext::new().compute_arc(self.source, &StatisticsArgs::new())?;
         let (spec, splits) = (Arc::clone(scan.get_spec()), scan.get_splits().to_vec());
-        let replaced = TableScanExec::new(spec, predicate, splits, Arc::unwrap_or_clone(statistics));
+        let replaced =
+            TableScanExec::new(spec, predicate, splits, Arc::unwrap_or_clone(statistics));
         Ok(Arc::new(replaced.with_table_file_count(scan.get_table_file_count())))
     }
 }
@@ -126,4 +127,3 @@ pub(super) fn has_exact_order(data_type: &DataType) -> bool {
         || data_type.is_string()
         || matches!(data_type, Boolean | Date32 | Decimal128(..) | Timestamp(..))
 }
-

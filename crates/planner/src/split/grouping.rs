@@ -10,7 +10,9 @@ use datafusion::physical_plan::aggregates::{
     AggregateExec, AggregateInputMode, AggregateMode, AggregateOutputMode,
 };
 
-use super::distinct::{can_expand_distinct, deduplicate_joined_rows, expand_distinct, separate_first_argument};
+use super::distinct::{
+    can_expand_distinct, deduplicate_joined_rows, expand_distinct, separate_first_argument,
+};
 use super::distinct_lists::can_divide_lists;
 use super::distribution::{Distribution, trace_column};
 use super::exchange::restore_order;
@@ -18,13 +20,13 @@ use super::sampling::can_route;
 use super::top_per_key::find_first_value_order;
 use super::window::{DivisibleWindow, list_window_functions};
 use super::{Splitter, Subplan};
-use crate::{PlanRef, SkewHandling};
 use crate::analysis::has_volatile_expression;
 use crate::estimates::estimate_scanned_bytes;
 use crate::operators::compile_vector_step;
 use crate::ordering::{
     has_order, reads_rows_in_order, rebuild_plan, requires_child_order, strip_sort,
 };
+use crate::{PlanRef, SkewHandling};
 
 impl Splitter<'_> {
     pub(super) fn split_aggregate(

@@ -82,7 +82,8 @@ impl<'a> Join<'a> {
     /// Returns whether a row of `side` that matches no other has no effect.
     pub(super) fn drops_unmatched_rows(&self, side: JoinSide) -> bool {
         use JoinType::{Full, Left, LeftAnti, LeftMark};
-        !matches!(self.get_type_from(side), Full | Left | LeftAnti | LeftMark) && !self.is_null_aware
+        !matches!(self.get_type_from(side), Full | Left | LeftAnti | LeftMark)
+            && !self.is_null_aware
     }
 
     /// Returns whether a NULL key matches another.

@@ -214,7 +214,9 @@ pub(super) fn trace_key_values(
     }
     let outputs = match plan.is::<SortExec>() || plan.is::<GlobalLimitExec>() || is_identity(plan) {
         true => list_columns(&plan.children()[0].schema()),
-        false => list_output_expressions(plan).or_else(|| list_group_keys(plan)).unwrap_or_default(),
+        false => {
+            list_output_expressions(plan).or_else(|| list_group_keys(plan)).unwrap_or_default()
+        }
     };
     let keys: Option<Vec<_>> = columns.iter().map(|&it| outputs.get(it).cloned()).collect();
     keys.filter(|keys| get_key_columns(keys).is_some()).map(|keys| (0, keys)).into_iter().collect()

@@ -93,7 +93,8 @@ fn prune_input(join: &Join, side: JoinSide, options: &SplitOptions) -> Result<Op
         if !replacements.is_empty() {
             let checked = source_column.replace_splits(source_column.scan.get_splits().to_vec())?;
             inputs[side as usize] = replace_scans(target, &replacements)?;
-            inputs[side.negate() as usize] = replace_scans(source, &[(source_column.plan, checked)])?;
+            inputs[side.negate() as usize] =
+                replace_scans(source, &[(source_column.plan, checked)])?;
             return rebuild_plan(join.plan, inputs.into()).map(Some);
         }
     }
@@ -102,11 +103,16 @@ fn prune_input(join: &Join, side: JoinSide, options: &SplitOptions) -> Result<Op
 
 /// Returns the columns that have all values of `key`. Unless the search `passes_limits`, dropping a
 /// value from one of them drops only the rows of `plan` with that value.
-fn list_key_columns(plan: &PlanRef, key: PhysicalExprRef, passes_limits: bool) -> Vec<KeyColumn<'_>> {
+fn list_key_columns(
+    plan: &PlanRef,
+    key: PhysicalExprRef,
+    passes_limits: bool,
+) -> Vec<KeyColumn<'_>> {
     let (mut pending, mut columns) = (vec![(plan, vec![key])], Vec::new());
     while let Some((plan, keys)) = pending.pop() {
         if let Some(scan) = plan.downcast_ref::<TableScanExec>() {
-            columns.extend(get_column_index(&keys[0]).and_then(|it| KeyColumn::new(plan, scan, it)));
+            columns
+                .extend(get_column_index(&keys[0]).and_then(|it| KeyColumn::new(plan, scan, it)));
         } else if passes_limits || !has_limit(plan) {
             let inputs = trace_key_values(plan, &keys).into_iter();
             pending.extend(inputs.map(|(index, keys)| (plan.children()[index], keys)));
@@ -129,7 +135,12 @@ impl<'a> KeyColumn<'a> {
     fn new(plan: &'a PlanRef, scan: &'a TableScanExec, index: usize) -> Option<Self> {
         let field = scan.get_spec().schema.field(index);
         let is_usable = field.data_type().is_signed_integer() && !scan.has_hidden_rows();
-        get_field_id(field).filter(|_| is_usable).map(|field_id| Self { plan, scan, index, field_id })
+        get_field_id(field).filter(|_| is_usable).map(|field_id| Self {
+            plan,
+            scan,
+            index,
+            field_id,
+        })
     }
 
     fn get_bounds(&self, split: &Split) -> Option<RangeInclusive<i64>> {
@@ -152,7 +163,8 @@ impl<'a> KeyColumn<'a> {
         let statistics = StatisticsContext::new().compute_arc(self.plan, &StatisticsArgs::new())?;
         let mut statistics = Arc::unwrap_or_clone(statistics);
         if splits.len() < self.scan.get_splits().len() {
-            let row_count = splits.iter().map(|it| it.row_count as usize).fold(0, usize::saturating_add);
+            let row_count =
+                splits.iter().map(|it| it.row_count as usize).fold(0, usize::saturating_add);
             statistics = statistics.to_inexact().with_num_rows(Precision::Inexact(row_count));
             let data_type = schema.field(self.index).data_type();
             let convert = |bound: &i64| ScalarValue::from(*bound).cast_to(data_type).ok();
@@ -160,12 +172,14 @@ impl<'a> KeyColumn<'a> {
                 && let Some((min, max)) = convert(range.start()).zip(convert(range.end()))
             {
                 let column = &mut statistics.column_statistics[self.index];
-                (column.min_value, column.max_value) = (Precision::Inexact(min), Precision::Inexact(max));
+                (column.min_value, column.max_value) =
+                    (Precision::Inexact(min), Precision::Inexact(max));
             }
         }
         let mut spec = ScanSpec::clone(self.scan.get_spec());
         spec.pruning_field_ids.insert(self.field_id);
-        let scan = TableScanExec::new(spec.into(), self.scan.get_predicate().cloned(), splits, statistics);
+        let scan =
+            TableScanExec::new(spec.into(), self.scan.get_predicate().cloned(), splits, statistics);
         Ok(Arc::new(scan.with_table_file_count(self.scan.get_table_file_count())))
     }
 }

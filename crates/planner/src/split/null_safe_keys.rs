@@ -35,7 +35,9 @@ fn remove_null_equality(plan: PlanRef) -> Result<PlanRef> {
             })
     });
     match join {
-        Some(join) => join.builder().with_null_equality(NullEquality::NullEqualsNothing).build_exec(),
+        Some(join) => {
+            join.builder().with_null_equality(NullEquality::NullEqualsNothing).build_exec()
+        }
         None => Ok(plan),
     }
 }

@@ -110,16 +110,19 @@ impl Rewriter<'_> {
             return None;
         }
         let ranking = Ranking { inner, keys, is_descending, drops_nulls: !join.matches_nulls() };
-        let rows = self.rank_rows(join.get_input(side), &get_key_columns(&outer_keys)?, &ranking)?;
+        let rows =
+            self.rank_rows(join.get_input(side), &get_key_columns(&outer_keys)?, &ranking)?;
 
         let convert = |it: &PhysicalExprRef| inline_columns(Arc::clone(it), &outer_keys);
         let conditions: Vec<_> = groups.conditions.iter().map(convert).collect::<Option<_>>()?;
         let mut columns = [Vec::new(), Vec::new()];
         columns[side as usize] = list_columns(&join.get_input(side).schema());
-        columns[side.negate() as usize] = groups.outputs.iter().map(convert).collect::<Option<_>>()?;
+        columns[side.negate() as usize] =
+            groups.outputs.iter().map(convert).collect::<Option<_>>()?;
         Some(rows.and_then(|rows| {
             let filter = hash_join.filter().map(|filter| {
-                let get_column = |it: &ColumnIndex| Arc::clone(&columns[it.side as usize][it.index]);
+                let get_column =
+                    |it: &ColumnIndex| Arc::clone(&columns[it.side as usize][it.index]);
                 let operands = filter.column_indices().iter().map(get_column).collect_vec();
                 substitute_columns(Arc::clone(filter.expression()), &operands)
             });
@@ -145,7 +148,8 @@ impl Rewriter<'_> {
             (left, right) if left.side == side => (left, right, *comparison.op()),
             (left, right) => (right, left, comparison.op().swap()?),
         };
-        let is_descending = [Operator::Gt, Operator::Lt].iter().position(|&it| it == operator)? == 1;
+        let is_descending =
+            [Operator::Gt, Operator::Lt].iter().position(|&it| it == operator)? == 1;
         let inner = RowOperators::from_plan(join.get_input(side.negate()))?;
         let keys = join.get_keys(side.negate()).into_iter().map(|key| inner.inline_outputs(&key));
         let keys = keys.chain([Some(Arc::clone(&inner.outputs[inner_value.index]))]);
@@ -158,7 +162,8 @@ impl Rewriter<'_> {
                 || inner.conditions.iter().any(|condition| rejects_null(condition, key))
         };
         let (value, partition_keys) = keys.split_last()?;
-        if !is_never_null(value) || !join.matches_nulls() && !partition_keys.iter().all(is_never_null)
+        if !is_never_null(value)
+            || !join.matches_nulls() && !partition_keys.iter().all(is_never_null)
         {
             return None;
         }
@@ -215,7 +220,8 @@ impl Rewriter<'_> {
         let is_subset = conditions.iter().all(|it| outer.conditions.contains(it))
             && keys.iter().eq(columns.iter().map(|&it| &outer.outputs[it]))
             && keys.iter().all(|key| key.data_type(&schema).is_ok_and(|it| has_exact_order(&it)));
-        let scan = is_subset.then(|| outer.replace_scan_predicate(&ranking.inner, &scan_columns))?;
+        let scan =
+            is_subset.then(|| outer.replace_scan_predicate(&ranking.inner, &scan_columns))?;
         let mut residual = outer.conditions.clone();
         residual.retain(|it| !conditions.contains(it));
         let create_plan = || {

@@ -12,7 +12,9 @@ use shoal_scan::TableScanExec;
 
 use super::Splitter;
 use super::broadcast::CHEAP_BROADCAST_BYTES;
-use super::columns::{list_columns, list_output_expressions, name_expressions, project_expressions};
+use super::columns::{
+    list_columns, list_output_expressions, name_expressions, project_expressions,
+};
 use super::join::{Join, KeyedPlan, SIDES, create_hash_join};
 use super::key_filter::{MAX_PASSED_SHARE, trace_keys};
 use super::scan_filters::MAX_BROADCAST_KEY_COUNT;
@@ -213,13 +215,17 @@ impl Splitter<'_> {
             .min(self.options.broadcast_limit_bytes);
         while let Some(source) = pending.pop() {
             let plan = &source.0;
+            // Below the join of a policy, the keys of hidden rows would decide which errors `target` raises.
             let inputs = trace_keys(plan, &source.1).into_iter();
+            let inputs = inputs.filter(|_| !self.options.has_policy_joins);
             pending.extend(inputs.map(|(index, keys)| (Arc::clone(plan.children()[index]), keys)));
             let semi_join =
                 create_semi_join(&source, target, keys, NullEquality::NullEqualsNothing)?;
             let semi_join = Join::from_plan(&semi_join).expect("a hash join is a join");
             let key_bytes = self.estimator.estimate_rows(plan)
-                * estimate_row_bytes(&project_expressions(Arc::clone(plan), source.1.clone())?.schema());
+                * estimate_row_bytes(
+                    &project_expressions(Arc::clone(plan), source.1.clone())?.schema(),
+                );
             let is_profitable = (key_bytes as u64) < limit_bytes
                 && estimate_scanned_bytes(plan) <= estimate_scanned_bytes(target)
                 && self.estimator.estimate_matched_share(&semi_join, JoinSide::Right)
