@@ -25,7 +25,7 @@ use shoal_scan::TableScanExec;
 use crate::PlanRef;
 use crate::nesting::run_with_stack;
 use crate::operators::{Concat, OperatorExec};
-use crate::ordering::{has_order, rebuild_plan, sort_plan, strip_sort};
+use crate::ordering::{has_order, is_explicitly_sorted, rebuild_plan, sort_plan, strip_sort};
 use crate::split::{extract_null_safe_keys, remove_null_awareness};
 
 /// Returns an equivalent plan in which every operator has one partition.
@@ -41,6 +41,12 @@ fn normalize_operator(plan: PlanRef) -> Result<PlanRef> {
     }
     let mut children =
         plan.children().into_iter().cloned().map(normalize_plan).collect::<Result<Vec<_>>>()?;
+    if plan.is::<HashJoinExec>() {
+        // A join that keeps the order of a window's sort would run in one task.
+        for child in children.iter_mut().filter(|it| has_order(it) && !is_explicitly_sorted(it)) {
+            *child = OperatorExec::create_plan(Concat, vec![Arc::clone(child)], child.schema());
+        }
+    }
     let is_partitioned = plan.output_partitioning().partition_count() > 1;
     // The first rows of each sorted partition are not the first rows of their concatenation. Such
     // a limit only saves work: the merge above it applies the limit that the query states.

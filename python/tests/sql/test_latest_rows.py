@@ -34,7 +34,8 @@ RANKED_QUERIES = [
     "SELECT id FROM events e WHERE c > 3 AND v = (SELECT min(v) FROM events WHERE k = e.k)",
     *(
         f"""SELECT id FROM events e WHERE c < 8 AND v > 0 AND s <> 'b' AND NOT EXISTS
-        ({LATER_ROW.format(f"x.v > 0 AND x.k IS NOT DISTINCT FROM e.k AND {comparison}")})"""
+        ({LATER_ROW.format(f"x.v > 0 AND x.k {equality} e.k AND {comparison}")})"""
+        for equality in ["=", "IS NOT DISTINCT FROM"]
         for comparison in ["x.v > e.v", "e.v > x.v"]
     ),
 ]
@@ -58,7 +59,6 @@ UNRANKED_QUERIES = [
         f"SELECT id FROM events e WHERE c < 8 {outer} AND NOT EXISTS ({LATER_ROW.format(inner)})"
         for outer, inner in [
             ("", "x.k IS NOT DISTINCT FROM e.k AND x.v > e.v"),
-            ("AND v > 0", "x.v > 0 AND x.k = e.k AND x.v > e.v"),
             ("AND v > 0", "x.v > 0 AND x.k IS NOT DISTINCT FROM e.k AND x.v >= e.v"),
         ]
     ),
@@ -78,9 +78,11 @@ KEY_SOURCES = [
     "(SELECT * FROM parents WHERE id < 20) p JOIN {} w ON p.k IS NOT DISTINCT FROM w.k",
     "(SELECT * FROM parents WHERE id < 20) p RIGHT JOIN {} w ON p.k = w.k",
     "(SELECT * FROM parents ORDER BY c, id LIMIT 7) p LEFT JOIN {} w ON p.k = w.k AND p.c < w.c",
+    """(SELECT * FROM parents ORDER BY k NULLS FIRST, id LIMIT 9) p
+    LEFT JOIN {} w ON p.k IS NOT DISTINCT FROM w.k""",
 ]
 RESTRICTED_QUERIES = [
-    f"SELECT p.id, w.* FROM {source.format(f'({rows})')}"
+    f"SELECT p.id, w.* FROM {source.format(f'({rows})')} ORDER BY 1"
     for source, rows in product(KEY_SOURCES, RESTRICTED_INPUTS)
 ]
 TOTAL_QUERIES = [

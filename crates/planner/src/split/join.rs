@@ -88,9 +88,12 @@ impl<'a> Join<'a> {
 
     /// Returns whether a NULL key matches another.
     pub(super) fn matches_nulls(&self) -> bool {
-        self.plan
-            .downcast_ref::<HashJoinExec>()
-            .is_some_and(|join| join.null_equality == NullEquality::NullEqualsNull)
+        self.get_null_equality() == NullEquality::NullEqualsNull
+    }
+
+    pub(super) fn get_null_equality(&self) -> NullEquality {
+        let join = self.plan.downcast_ref::<HashJoinExec>();
+        join.map_or(NullEquality::NullEqualsNothing, |join| join.null_equality)
     }
 
     /// Given a value for each column of each input, returns one for each column of the output.

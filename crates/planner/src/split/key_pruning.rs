@@ -59,7 +59,8 @@ pub(super) fn prune_by_join_keys(plan: PlanRef, options: &SplitOptions) -> Resul
 
 /// Returns `join` with fewer files on `side`, if the keys of the other side allow that.
 fn prune_input(join: &Join, side: JoinSide, options: &SplitOptions) -> Result<Option<PlanRef>> {
-    if !join.drops_unmatched_rows(side) || !join.can_shuffle() {
+    // Bounds do not describe NULL.
+    if !join.drops_unmatched_rows(side) || !join.can_shuffle() || join.matches_nulls() {
         return Ok(None);
     }
     let mut inputs = SIDES.map(|side| Arc::clone(join.get_input(side)));
@@ -80,10 +81,7 @@ fn prune_input(join: &Join, side: JoinSide, options: &SplitOptions) -> Result<Op
             let row_count = count_scanned_rows(column.plan);
             let is_profitable =
                 row_count >= MIN_TABLE_ROW_COUNT && kept_count <= MAX_KEPT_SHARE * row_count;
-            // Bounds do not describe NULL.
-            let is_nullable = column.scan.schema().field(column.index).is_nullable();
             if (is_profitable || options.forces_join_rewrites && kept_count < row_count)
-                && !(join.matches_nulls() && is_nullable)
                 // Another reader of the same operator may need all its files.
                 && list_operators(target).filter(|it| Arc::ptr_eq(it, column.plan)).count() == 1
             {

@@ -1,52 +1,27 @@
 //! Makes `IS NOT DISTINCT FROM` a key of a join that also has `=` keys.
 //!
 //! A hash join compares NULLs in one way for all its keys. So the `=` keys become null-safe too, and
-//! one input drops the rows in which they are NULL. If no key can be NULL in both inputs, all keys
-//! become `=` instead, which join indexes, scan filters and the reordering of joins need.
+//! one input drops the rows in which they are NULL.
 
 use std::sync::Arc;
 
 use datafusion::common::{JoinSide, NullEquality, Result};
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{BinaryExpr, is_not_null};
-use datafusion::physical_expr::{PhysicalExprRef, conjunction_opt, split_conjunction};
+use datafusion::physical_expr::{PhysicalExprRef, conjunction, conjunction_opt, split_conjunction};
+use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::joins::utils::JoinFilter;
 use itertools::Itertools;
 use shoal_functions::fallibility::can_physical_expr_fail;
 
 use super::columns::{list_read_columns, reindex_columns};
-use super::distribution::get_column_index;
-use super::filtered_scan::filter_rows;
 use super::join::{Join, SIDES};
 use crate::PlanRef;
 use crate::ordering::has_order;
 
 /// Returns `plan`, with further keys if it is a hash join whose filter has null-safe equalities.
 pub(crate) fn extract_null_safe_keys(plan: PlanRef) -> Result<PlanRef> {
-    add_null_safe_keys(plan).and_then(remove_null_equality)
-}
-
-fn remove_null_equality(plan: PlanRef) -> Result<PlanRef> {
-    let join = plan.downcast_ref::<HashJoinExec>().filter(|join| {
-        join.null_equality == NullEquality::NullEqualsNull
-            && join.on().iter().all(|(left, right)| {
-                is_required_column(left, join.left()) || is_required_column(right, join.right())
-            })
-    });
-    match join {
-        Some(join) => {
-            join.builder().with_null_equality(NullEquality::NullEqualsNothing).build_exec()
-        }
-        None => Ok(plan),
-    }
-}
-
-fn is_required_column(key: &PhysicalExprRef, input: &PlanRef) -> bool {
-    get_column_index(key).is_some_and(|index| !input.schema().field(index).is_nullable())
-}
-
-fn add_null_safe_keys(plan: PlanRef) -> Result<PlanRef> {
     let Some((join, original)) = Join::from_plan(&plan).zip(plan.downcast_ref::<HashJoinExec>())
     else {
         return Ok(plan);
@@ -65,10 +40,9 @@ fn add_null_safe_keys(plan: PlanRef) -> Result<PlanRef> {
     }
     let mut children = plan.children().into_iter().cloned().collect_vec();
     if !join.matches_nulls() {
-        let input = join.get_input(side);
-        let keys = join.get_keys(side).into_iter().filter(|key| !is_required_column(key, input));
-        let tests: Vec<_> = keys.map(is_not_null).try_collect()?;
-        children[side as usize] = filter_rows(Arc::clone(input), tests)?;
+        let tests: Vec<_> = join.get_keys(side).into_iter().map(is_not_null).try_collect()?;
+        let input = Arc::clone(join.get_input(side));
+        children[side as usize] = Arc::new(FilterExec::try_new(conjunction(tests), input)?);
     }
     let filter = conjunction_opt(conditions).map(|condition| {
         JoinFilter::new(condition, filter.column_indices().to_vec(), Arc::clone(filter.schema()))

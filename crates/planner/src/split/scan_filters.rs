@@ -96,12 +96,15 @@ impl ScanFilter {
             false => MAX_BROADCAST_KEY_COUNT,
         };
         let keys = std::iter::zip(join.get_keys(JoinSide::Left), join.get_keys(JoinSide::Right));
-        for (build_key, probe_key) in keys.filter(|_| !join.matches_nulls()) {
+        for (build_key, probe_key) in keys {
             let Some(index) = get_column_index(&probe_key).and_then(|it| trace_column(probe, it))
             else {
                 continue;
             };
             let values = build_key.evaluate(rows)?.into_array(rows.num_rows())?;
+            if join.matches_nulls() && values.logical_null_count() > 0 {
+                continue;
+            }
             let data_type = schema.field(index).data_type();
             if values.data_type() == data_type
                 && (data_type.is_integer() || data_type.is_temporal())

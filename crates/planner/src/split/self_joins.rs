@@ -14,7 +14,9 @@ use datafusion::functions_window::rank::rank_udwf;
 use datafusion::logical_expr::{Operator, WindowFrame};
 use datafusion::physical_expr::expressions::{BinaryExpr, is_not_null, lit};
 use datafusion::physical_expr::window::StandardWindowExpr;
-use datafusion::physical_expr::{PhysicalExprRef, PhysicalSortExpr, split_conjunction};
+use datafusion::physical_expr::{
+    PhysicalExprRef, PhysicalSortExpr, conjunction, split_conjunction,
+};
 use datafusion::physical_plan::InputOrderMode;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::joins::HashJoinExec;
@@ -23,8 +25,8 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, create_udwf_windo
 use itertools::Itertools;
 
 use super::columns::{
-    create_column, inline_columns, list_columns, list_output_expressions, list_read_columns,
-    reindex_columns, select_columns, substitute_columns,
+    apply_filter, create_column, inline_columns, list_columns, list_output_expressions,
+    list_read_columns, reindex_columns, select_columns, substitute_columns,
 };
 use super::distribution::{get_column_index, get_key_columns};
 use super::filtered_scan::{RowOperators, filter_rows, has_exact_order, project_to_schema};
@@ -47,8 +49,15 @@ struct Ranking<'a> {
     /// The partition keys and then the order key, on the columns of the inner scan.
     keys: Vec<PhysicalExprRef>,
     is_descending: bool,
-    /// Whether the join drops the rows in which one of `keys` is NULL.
-    drops_nulls: bool,
+    null_keys: NullKeys,
+}
+
+/// What the join does with a row in which one of the keys of a [`Ranking`] is NULL.
+#[derive(PartialEq)]
+enum NullKeys {
+    Ranked,
+    Dropped,
+    Kept,
 }
 
 struct Rewriter<'a> {
@@ -109,7 +118,8 @@ impl Rewriter<'_> {
         if !indexes.into_iter().eq(0..keys.len()) {
             return None;
         }
-        let ranking = Ranking { inner, keys, is_descending, drops_nulls: !join.matches_nulls() };
+        let null_keys = if join.matches_nulls() { NullKeys::Ranked } else { NullKeys::Dropped };
+        let ranking = Ranking { inner, keys, is_descending, null_keys };
         let rows =
             self.rank_rows(join.get_input(side), &get_key_columns(&outer_keys)?, &ranking)?;
 
@@ -155,20 +165,13 @@ impl Rewriter<'_> {
         let keys = keys.chain([Some(Arc::clone(&inner.outputs[inner_value.index]))]);
         let keys: Vec<_> = keys.collect::<Option<_>>()?;
 
-        // A row with a NULL matches nothing, and so is kept whatever its rank.
-        let schema = inner.source.schema();
-        let is_never_null = |key: &PhysicalExprRef| {
-            key.nullable(&schema).is_ok_and(|it| !it)
-                || inner.conditions.iter().any(|condition| rejects_null(condition, key))
-        };
-        let (value, partition_keys) = keys.split_last()?;
-        if !is_never_null(value)
-            || !join.matches_nulls() && !partition_keys.iter().all(is_never_null)
-        {
+        // A row whose value is NULL matches nothing, and so is kept whatever its rank.
+        if !inner.conditions.iter().any(|it| rejects_null(it, &inner.outputs[inner_value.index])) {
             return None;
         }
         let outer_columns = [get_key_columns(&join.get_keys(side))?, vec![outer_value.index]];
-        let ranking = Ranking { inner, keys, is_descending, drops_nulls: false };
+        let null_keys = if join.matches_nulls() { NullKeys::Ranked } else { NullKeys::Kept };
+        let ranking = Ranking { inner, keys, is_descending, null_keys };
         let rows = self.rank_rows(join.get_input(side), &outer_columns.concat(), &ranking)?;
         let columns = SIDES.map(|side| list_columns(&join.get_input(side).schema()));
         Some(rows.and_then(|rows| project_join_output(join, rows, &columns)))
@@ -229,10 +232,14 @@ impl Rewriter<'_> {
             if !self.is_profitable(plan, &rows, &keys[..keys.len() - 1]) {
                 return Ok(None);
             }
-            if ranking.drops_nulls {
-                let keys = keys.iter().filter(|key| key.nullable(&schema).unwrap_or(true));
-                let tests: Vec<_> = keys.cloned().map(is_not_null).try_collect()?;
+            let tests: Vec<_> = keys.iter().cloned().map(is_not_null).try_collect()?;
+            let mut keys = keys.clone();
+            if ranking.null_keys == NullKeys::Dropped {
                 rows = filter_rows(rows, tests)?;
+            } else if ranking.null_keys == NullKeys::Kept {
+                // The rows of a partition with a NULL key all tie.
+                let value = keys.pop().expect("a ranking has an order key");
+                keys.push(apply_filter(value, Some(&conjunction(tests[..keys.len()].to_vec())))?);
             }
             // Only the columns that are read later are shuffled.
             let kept = list_read_columns(residual.iter().chain(&outer.outputs));

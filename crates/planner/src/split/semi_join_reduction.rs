@@ -78,7 +78,6 @@ impl Splitter<'_> {
             let is_lookup = !join.can_broadcast(side)
                 && join.drops_unmatched_rows(side.negate())
                 && join.can_shuffle()
-                && !join.matches_nulls()
                 && !self.is_reduced_by(target, source)
                 && (is_forced && has_few_rows(source) || is_profitable());
             if is_lookup && let Some(filtered) = self.look_up_keys(join, side)? {
@@ -108,7 +107,7 @@ impl Splitter<'_> {
         let source = (Arc::clone(&rows), source_keys);
         let max_row_count = MAX_MATCHES_PER_KEY * self.estimator.estimate_rows(&rows);
         let look_up = |plan: &PlanRef, keys: &[PhysicalExprRef]| {
-            let matches = create_semi_join(&source, plan, keys, NullEquality::NullEqualsNothing)?;
+            let matches = create_semi_join(&source, plan, keys, join.get_null_equality())?;
             self.estimator.clamp_rows(&matches, 0.0, max_row_count);
             Ok(matches)
         };
@@ -193,12 +192,8 @@ impl Splitter<'_> {
                 (Arc::clone(&keys), list_columns(&keys.schema()))
             }
         };
-        let nulls = match join.matches_nulls() {
-            true => NullEquality::NullEqualsNull,
-            false => NullEquality::NullEqualsNothing,
-        };
         self.push_key_filter(target, keys, &|plan, keys| {
-            create_semi_join(&source, plan, keys, nulls)
+            create_semi_join(&source, plan, keys, join.get_null_equality())
         })
     }
 
@@ -227,7 +222,8 @@ impl Splitter<'_> {
                     &project_expressions(Arc::clone(plan), source.1.clone())?.schema(),
                 );
             let is_profitable = (key_bytes as u64) < limit_bytes
-                && estimate_scanned_bytes(plan) <= estimate_scanned_bytes(target)
+                && (estimate_scanned_bytes(plan) <= estimate_scanned_bytes(target)
+                    || count_scanned_rows(plan) < count_scanned_rows(target))
                 && self.estimator.estimate_matched_share(&semi_join, JoinSide::Right)
                     <= MAX_PASSED_SHARE;
             if (is_profitable || self.options.forces_join_rewrites) && is_deterministic(plan) {

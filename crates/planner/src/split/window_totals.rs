@@ -18,7 +18,6 @@ use super::distribution::get_key_columns;
 use super::exchange::restore_order;
 use super::filtered_scan::{has_exact_order, project_to_schema};
 use super::join::create_hash_join;
-use super::null_safe_keys::extract_null_safe_keys;
 use super::self_joins::MAX_ROWS_PER_GROUP;
 use super::window::{WindowFunction, get_aggregate, list_window_functions};
 use crate::analysis::{count_scanned_rows, is_deterministic, is_order_independent, list_operators};
@@ -95,12 +94,12 @@ fn join_groups(window: &PlanRef, functions: &[WindowFunction], input: PlanRef) -
     let (key_count, group_columns) = (keys.len(), list_columns(&groups.schema()));
     let joined: PlanRef = match key_count {
         0 => Arc::new(CrossJoinExec::new(groups, input)),
-        _ => extract_null_safe_keys(create_hash_join(
+        _ => create_hash_join(
             [(groups, group_columns[..key_count].to_vec()), (input, keys)],
             JoinType::Inner,
             NullEquality::NullEqualsNull,
             None,
-        )?)?,
+        )?,
     };
     let columns = list_columns(&joined.schema());
     let (totals, rows) = columns.split_at(group_columns.len());
