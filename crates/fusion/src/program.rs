@@ -19,6 +19,7 @@ use itertools::Itertools;
 use shoal_scan::{RowExpression, SegmentExpression, SegmentFilter};
 use shoal_vector::{Vector, has_integer_form};
 
+use crate::accumulators::{find_string_direction, has_set_input};
 use crate::join::{IndexedJoin, JoinTable, TableSpec};
 use crate::pipeline::{JoinParts, Pipeline, create_columns, substitute_columns};
 use crate::{BuildSide, VectorStep, create_fallback_error};
@@ -307,10 +308,11 @@ impl Compiler<'_> {
         filter: Option<&PhysicalExprRef>,
         input_schema: &Schema,
     ) -> Result<Aggregate> {
-        if !function.order_bys().is_empty() {
+        if !function.order_bys().is_empty() && !has_set_input(function) {
             return Err(create_fallback_error("an aggregate depends on the order of its input"));
         }
         let mut arguments = function.expressions();
+        arguments.extend(function.order_bys().iter().map(|key| key.expr.clone()));
         if let [argument] = &mut arguments[..]
             && function.fun().name() == "count"
             && !function.is_distinct()
@@ -336,9 +338,13 @@ impl Compiler<'_> {
             };
             return Ok(Aggregate::Native(native, self.compile_operand(&argument)?));
         }
+        // A dictionary lets `min` and `max` compare codes.
+        let usage = find_string_direction(function).map_or(Usage::Value, |_| Usage::GroupKey);
+        let arguments = (arguments.iter())
+            .map(|argument| self.place_operand(&self.pipeline.resolve(argument)?, usage));
         Ok(Aggregate::General {
             function: function.clone(),
-            arguments: self.compile_operands(&arguments)?,
+            arguments: arguments.try_collect()?,
             filter: filter.map(|filter| self.compile_operand(filter)).transpose()?,
         })
     }

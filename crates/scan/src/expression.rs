@@ -1,14 +1,14 @@
 //! Evaluates DataFusion's expressions on vectors.
 //!
 //! No function is written twice, apart from the operators of `integer_expression`. Speed comes from calling DataFusion on fewer rows, once for each
-//! distinct value of a column, or not at all, because the result for a segment is cached.
+//! distinct value of a column or combination of conditions, or not at all, because the result for a segment is cached.
 
 use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue, not_impl_err};
 use datafusion::physical_expr::expressions::{
@@ -25,7 +25,9 @@ use shoal_vector::{Codes, Values, Vector};
 
 use crate::cache::compute_hash;
 use crate::filter::intersect_ranges;
-use crate::integer_expression::{evaluate_integers, has_integer_nodes};
+use crate::fixed_comparisons::use_fixed_comparisons;
+use crate::integer_expression::{evaluate_integers, has_integer_nodes, parse_epoch_difference};
+use crate::joint_domain::evaluate_combinations;
 use crate::ranges::{contains_range, parse_column_range};
 use crate::step_function::{evaluate_steps, find_step_disorder};
 use crate::{ScanContext, ScanSpec, Segment};
@@ -38,6 +40,10 @@ const MAX_ROWS_PER_NEEDED_ROW: usize = 128;
 const FIRST_USE_PERIOD: Duration = Duration::from_secs(2);
 /// A larger expression is not compiled, which also bounds the depth of recursion.
 const MAX_NODE_COUNT: usize = 2048;
+/// A larger expression is not split, because each level of nested conditions is compiled again.
+const MAX_SPLIT_NODE_COUNT: usize = 96;
+/// For fewer rows, the fixed costs of the parts exceed the gain.
+const MIN_SPLIT_ROW_COUNT: usize = 512;
 
 /// A function of some columns of one row.
 ///
@@ -51,14 +57,68 @@ pub struct RowExpression {
     input_indices: Vec<usize>,
     /// It is `None` unless the expression is a step function.
     step_disorder: Option<Disorder>,
-    has_integer_nodes: bool,
+    /// An equivalent expression that [`evaluate_integers`] may support.
+    integer_form: Option<PhysicalExprRef>,
+    is_splittable: bool,
+    split_form: OnceLock<Option<Box<SplitExpression>>>,
+}
+
+/// An expression as a function of its conditions, its differences of timestamps and its other
+/// columns. A condition has at most three values, so conditions have few combinations even if their
+/// columns have many.
+#[derive(Debug)]
+struct SplitExpression {
+    /// They refer to the inputs of the original expression.
+    parts: Vec<RowExpression>,
+    /// It refers to `parts`.
+    root: RowExpression,
+}
+
+impl SplitExpression {
+    /// Returns `None` if all parts would be columns.
+    fn new(expression: &PhysicalExprRef, schema: &Schema) -> Option<Box<Self>> {
+        let (mut parts, mut fields) = (Vec::<PhysicalExprRef>::new(), Vec::new());
+        let mut replace_part = |node: PhysicalExprRef| {
+            let data_type = node.data_type(schema)?;
+            let is_condition = data_type == DataType::Boolean && !node.is::<Literal>();
+            if !(is_condition || node.is::<Column>() || parse_epoch_difference(&node).is_some()) {
+                return Ok(Transformed::no(node));
+            }
+            let is_same = |part: &PhysicalExprRef| node.is::<Column>() && part.eq(&node);
+            let index = parts.iter().position(is_same).unwrap_or_else(|| {
+                parts.push(node);
+                fields.push(Arc::new(Field::new("", data_type, true)));
+                parts.len() - 1
+            });
+            Ok(Transformed::yes(Arc::new(Column::new("", index)) as _))
+        };
+        let root = expression.clone().map_children(|it| it.transform_down(&mut replace_part));
+        let root = root.ok().filter(|_| !parts.iter().all(|part| part.is::<Column>()))?.data;
+        let parts = parts.iter().map(|part| RowExpression::new(part, schema.fields()).ok());
+        let parts = parts.collect::<Option<_>>()?;
+        Some(Box::new(Self { parts, root: RowExpression::new(&root, &fields).ok()? }))
+    }
+
+    /// It evaluates each condition on all rows, so it declines those on plain columns, which are slow.
+    fn evaluate(&self, inputs: &[Vector], row_count: usize) -> Option<Vector> {
+        let mut conditions = self.parts.iter().filter(|part| !part.is_column());
+        if conditions.any(|it| it.input_indices.iter().any(|&it| inputs[it].as_coded().is_none())) {
+            return None;
+        }
+        let evaluate_part = |part: &RowExpression, inputs: &[Vector]| {
+            let inputs = Vec::from_iter(part.input_indices.iter().map(|&it| inputs[it].clone()));
+            part.evaluate(&inputs, row_count).ok()
+        };
+        let parts = self.parts.iter().map(|part| evaluate_part(part, inputs));
+        evaluate_part(&self.root, &parts.collect::<Option<Vec<_>>>()?)
+    }
 }
 
 impl RowExpression {
     /// Compiles `expression`, which refers to `fields`. It fails if the expression is volatile or
     /// has a node that is not known to depend on its children alone.
     pub fn new(expression: &PhysicalExprRef, fields: &[Arc<Field>]) -> Result<Self> {
-        Self::check_support(expression)?;
+        let is_splittable = Self::count_supported_nodes(expression)? <= MAX_SPLIT_NODE_COUNT;
         let mut input_indices = Vec::new();
         let renumbered = expression.clone().transform_up(|node| {
             let Some(column) = node.downcast_ref::<Column>() else {
@@ -75,13 +135,26 @@ impl RowExpression {
         let schema =
             Arc::new(Schema::new(input_indices.iter().map(create_field).collect::<Vec<_>>()));
         let step_disorder = find_step_disorder(&renumbered.data, &schema);
-        let (has_integer_nodes, expression) =
-            (has_integer_nodes(&renumbered.data), renumbered.data);
-        Ok(Self { expression, schema, input_indices, step_disorder, has_integer_nodes })
+        let (expression, split_form) = (renumbered.data, OnceLock::new());
+        let integer_form =
+            Some(use_fixed_comparisons(&expression, &schema)).filter(has_integer_nodes);
+        Ok(Self {
+            expression,
+            schema,
+            input_indices,
+            step_disorder,
+            integer_form,
+            is_splittable,
+            split_form,
+        })
     }
 
     /// Fails if [`Self::new`] would.
     pub fn check_support(expression: &PhysicalExprRef) -> Result<()> {
+        Self::count_supported_nodes(expression).map(drop)
+    }
+
+    fn count_supported_nodes(expression: &PhysicalExprRef) -> Result<usize> {
         let mut node_count = 0;
         let check_node = |node: &PhysicalExprRef| {
             node_count += usize::from(!node.is::<Literal>());
@@ -90,7 +163,8 @@ impl RowExpression {
             }
             Ok(TreeNodeRecursion::Continue)
         };
-        expression.apply(check_node).map(drop)
+        expression.apply(check_node)?;
+        Ok(node_count)
     }
 
     /// Returns the indices among the original fields of the columns that the expression reads.
@@ -116,8 +190,7 @@ impl RowExpression {
             return Ok(self.evaluate_rows(&[], 1)?.take_rows(&vec![0_u8; row_count].into())?);
         }
         let evaluate_codes = || {
-            (self.has_integer_nodes && !TestSwitch::NoFusion.is_enabled())
-                .then(|| evaluate_integers(&self.expression, &self.schema, inputs, row_count))?
+            (!TestSwitch::NoFusion.is_enabled()).then(|| self.evaluate_codes(inputs, row_count))?
         };
         let vector = self.evaluate_cheaply(inputs).or_else(|| self.evaluate_step_function(inputs));
         match vector.or_else(evaluate_codes) {
@@ -136,6 +209,25 @@ impl RowExpression {
         let domain = input.list_domain(input.codes.get_count() / MIN_ROWS_PER_CODE)?;
         let results = self.evaluate_rows(&[domain], input.max_code as usize + 1).ok()?;
         results.encode_strings().take_rows(&input.codes).ok()
+    }
+
+    fn evaluate_codes(&self, inputs: &[Vector], row_count: usize) -> Option<Vector> {
+        let evaluate_domains = |domains: &[Vector], count| self.evaluate_rows(domains, count).ok();
+        let evaluate_integer_form =
+            || evaluate_integers(self.integer_form.as_ref()?, &self.schema, inputs, row_count);
+        let evaluate_split_form = || {
+            let is_worthwhile = row_count >= MIN_SPLIT_ROW_COUNT && self.is_splittable;
+            let split = || SplitExpression::new(&self.expression, &self.schema);
+            is_worthwhile
+                .then(|| self.split_form.get_or_init(split))?
+                .as_ref()?
+                .evaluate(inputs, row_count)
+        };
+        (inputs.len() > 1)
+            .then(|| evaluate_combinations(inputs, row_count, evaluate_domains))
+            .flatten()
+            .or_else(evaluate_integer_form)
+            .or_else(evaluate_split_form)
     }
 
     fn evaluate_step_function(&self, inputs: &[Vector]) -> Option<Vector> {

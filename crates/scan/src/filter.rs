@@ -8,12 +8,15 @@ use datafusion::physical_expr::expressions::{
     BinaryExpr, InListExpr, IsNotNullExpr, IsNullExpr, Literal,
 };
 use datafusion::physical_expr::{PhysicalExprRef, conjunction, split_conjunction};
-use shoal_vector::{Selection, Values, Vector};
+use shoal_vector::{CodedVector, Selection, Values, Vector};
 
+use crate::fixed_comparisons::use_fixed_comparisons;
 use crate::{ScanContext, ScanSpec, Segment, SegmentExpression};
 
 /// Once fewer than one in this many rows are selected, a condition is evaluated on a copy of them.
 const MIN_ROWS_PER_COPIED_ROW: usize = 16;
+/// Each disjunct takes a pass over the rows.
+const MAX_DISJUNCT_COUNT: usize = 4;
 
 /// A conjunction of conditions on the columns of a scan, cheapest first.
 #[derive(Debug)]
@@ -24,8 +27,9 @@ pub struct SegmentFilter {
 #[derive(Debug)]
 struct Condition {
     expression: SegmentExpression,
-    /// The same condition as a test of an operand's codes, which needs no decoding.
-    test: Option<(SegmentExpression, Test)>,
+    /// Unless it is empty, the same condition as a disjunction of tests of operands' codes, which
+    /// need no decoding.
+    tests: Vec<(SegmentExpression, Test)>,
 }
 
 #[derive(Debug)]
@@ -44,6 +48,34 @@ enum Test {
 }
 
 impl Test {
+    /// Returns false, and does nothing, if the test does not apply to the form of `operand`.
+    fn retain_rows(&self, operand: &CodedVector, selection: &mut Selection) -> bool {
+        match self {
+            Self::IntegerRange(range) => return selection.retain_integers(operand, range),
+            Self::List { values, is_negated } => {
+                let list = std::array::from_fn(|index| values[index % values.len()]);
+                return selection.retain_listed(operand, &list, *is_negated);
+            }
+            Self::IsNull => {
+                selection.retain_codes(&operand.codes, 0..=0);
+                return true;
+            }
+            Self::IsNotNull => {}
+            Self::FloatRange(range) => {
+                let Values::Floats(floats) = &operand.values else { return false };
+                let [first, last] = [*range.start(), *range.end()]
+                    .map(|bound| bound.clamp(i64::MIN.into(), i64::MAX.into()) as i64);
+                selection.retain_values(floats, move |float| {
+                    (first <= rank_float(float)) & (rank_float(float) <= last)
+                });
+            }
+        }
+        if operand.has_nulls {
+            selection.retain_codes(&operand.codes, 1..=u64::MAX);
+        }
+        true
+    }
+
     /// Returns a sort key that puts the tests first that tend to be cheap and selective.
     fn get_priority(&self) -> u8 {
         match self {
@@ -73,7 +105,8 @@ impl SegmentFilter {
 
     fn from_conditions(mut conditions: Vec<Condition>) -> Self {
         conditions.sort_by_key(|condition| {
-            condition.test.as_ref().map_or(u8::MAX, |(_, test)| test.get_priority())
+            let priorities = condition.tests.iter().map(|(_, test)| test.get_priority());
+            (condition.tests.is_empty(), condition.tests.len(), priorities.max())
         });
         Self { conditions }
     }
@@ -105,41 +138,38 @@ impl SegmentFilter {
 impl Condition {
     fn new(conjunct: &PhysicalExprRef, spec: &ScanSpec) -> Result<Self> {
         let expression = SegmentExpression::new_uncached(conjunct, spec)?;
-        let test = parse_test(conjunct, spec).map(|(operand, test)| {
+        let fixed_form = use_fixed_comparisons(conjunct, &spec.schema);
+        let disjuncts = split_disjunction(&fixed_form);
+        let tests = (disjuncts.len() <= MAX_DISJUNCT_COUNT)
+            .then(|| disjuncts.iter().map(|it| parse_test(it, spec)).collect::<Option<Vec<_>>>());
+        let tests = tests.flatten().into_iter().flatten().map(|(operand, test)| {
             SegmentExpression::new_cached(operand, spec).map(|it| (it, test))
         });
-        Ok(Self { expression, test: test.transpose()? })
+        Ok(Self { expression, tests: tests.collect::<Result<_>>()? })
     }
 
     /// Returns whether the condition could be applied to codes.
     fn apply_test(&self, context: &ScanContext, segment: &mut Segment) -> bool {
-        let Some((operand, test)) = &self.test else { return false };
-        let Ok(Vector::Coded(operand)) = operand.evaluate(context, segment) else { return false };
-        let selection = &mut segment.selection;
-        match test {
-            Test::IntegerRange(range) => return selection.retain_integers(&operand, range),
-            Test::List { values, is_negated } => {
-                let list = std::array::from_fn(|index| values[index % values.len()]);
-                return selection.retain_listed(&operand, &list, *is_negated);
-            }
-            Test::IsNull => {
-                selection.retain_codes(&operand.codes, 0..=0);
-                return true;
-            }
-            Test::IsNotNull => {}
-            Test::FloatRange(range) => {
-                let Values::Floats(floats) = &operand.values else { return false };
-                let [first, last] = [*range.start(), *range.end()]
-                    .map(|bound| bound.clamp(i64::MIN.into(), i64::MAX.into()) as i64);
-                selection.retain_values(floats, move |float| {
-                    (first <= rank_float(float)) & (rank_float(float) <= last)
-                });
-            }
+        let apply_to = |(operand, test): &(SegmentExpression, Test)| {
+            let Ok(Vector::Coded(operand)) = operand.evaluate(context, segment) else {
+                return None;
+            };
+            let mut selection = segment.selection.clone();
+            test.retain_rows(&operand, &mut selection).then_some(selection)
+        };
+        let unite = |left: Option<Selection>, right: Option<Selection>| {
+            let mut selection = left?;
+            selection.add_rows(right?);
+            Some(selection)
+        };
+        if let [(operand, test)] = &self.tests[..] {
+            let Ok(Vector::Coded(operand)) = operand.evaluate(context, segment) else {
+                return false;
+            };
+            return test.retain_rows(&operand, &mut segment.selection);
         }
-        if operand.has_nulls {
-            selection.retain_codes(&operand.codes, 1..=u64::MAX);
-        }
-        true
+        let selection = self.tests.iter().map(apply_to).reduce(unite).flatten();
+        selection.map(|selection| segment.selection = selection).is_some()
     }
 
     fn apply_expression(&self, context: &ScanContext, segment: &mut Segment) -> Result<()> {
@@ -153,6 +183,13 @@ impl Condition {
         passed.retain_true(&self.expression.evaluate_at(context, segment, &indices)?)?;
         segment.selection.retain_indexed(&indices, &passed.get_mask());
         Ok(())
+    }
+}
+
+fn split_disjunction(condition: &PhysicalExprRef) -> Vec<&PhysicalExprRef> {
+    match condition.downcast_ref::<BinaryExpr>().filter(|it| *it.op() == Operator::Or) {
+        Some(it) => [split_disjunction(it.left()), split_disjunction(it.right())].concat(),
+        None => vec![condition],
     }
 }
 

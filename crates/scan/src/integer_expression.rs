@@ -8,10 +8,11 @@ use std::iter::zip;
 
 use arrow::datatypes::{DataType, Schema};
 use datafusion::logical_expr::Operator;
-use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_expr::expressions::{
     BinaryExpr, CaseExpr, CastExpr, Column, IsNotNullExpr, IsNullExpr, Literal,
 };
+use datafusion::physical_expr::{PhysicalExprRef, ScalarFunctionExpr};
+use shoal_functions::{Kernel, interval};
 use shoal_vector::loops::{map_values, update_pairs};
 use shoal_vector::{Code, CodedVector, Values, Vector, encode_integer_keys, with_codes};
 
@@ -32,6 +33,9 @@ struct Evaluator<'a> {
 
 /// Returns whether `expression` has only the kinds of node that [`evaluate_integers`] knows.
 pub(crate) fn has_integer_nodes(expression: &PhysicalExprRef) -> bool {
+    if let Some(operands) = parse_epoch_difference(expression) {
+        return operands.into_iter().all(has_integer_nodes);
+    }
     let is_known = expression.is::<Column>()
         || expression.is::<Literal>()
         || expression.is::<BinaryExpr>()
@@ -40,6 +44,18 @@ pub(crate) fn has_integer_nodes(expression: &PhysicalExprRef) -> bool {
         || expression.is::<IsNullExpr>()
         || expression.is::<IsNotNullExpr>();
     is_known && expression.children().into_iter().all(has_integer_nodes)
+}
+
+/// Returns the timestamps of `extract(epoch FROM end - start)`.
+pub(crate) fn parse_epoch_difference(node: &PhysicalExprRef) -> Option<[&PhysicalExprRef; 2]> {
+    fn list_arguments(node: &PhysicalExprRef, kernel: Kernel) -> Option<[&PhysicalExprRef; 2]> {
+        let call = node.downcast_ref::<ScalarFunctionExpr>()?;
+        Some(call.args().first_chunk().filter(|_| call.name() == kernel.get_name())?.each_ref())
+    }
+    let [interval, field] = list_arguments(node, interval::EXTRACT)?;
+    let field = field.downcast_ref::<Literal>()?.value().try_as_str()??;
+    list_arguments(interval, interval::SUBTRACT_TIMESTAMPS)
+        .filter(|_| field.eq_ignore_ascii_case("epoch"))
 }
 
 /// `inputs` are the columns of `schema`.
@@ -73,11 +89,23 @@ impl Evaluator<'_> {
             self.evaluate_binary(binary, &node.data_type(self.schema).ok()?)
         } else if let Some(case) = node.downcast_ref::<CaseExpr>() {
             self.evaluate_case(case, &node.data_type(self.schema).ok()?)
+        } else if let Some([end, start]) = parse_epoch_difference(node) {
+            // The integers of the timestamps and of the result are microseconds.
+            let (end, start) = (self.evaluate(end)?, self.evaluate(start)?);
+            let min = end.bounds.0.checked_sub(start.bounds.1)?;
+            let max = end.bounds.1.checked_sub(start.bounds.0)?;
+            Some(end.combine_with(start, (min, max), i64::wrapping_sub))
         } else {
             let is_negated = node.is::<IsNullExpr>();
             let operand =
                 node.children().pop().filter(|_| is_negated || node.is::<IsNotNullExpr>())?;
-            let validity = self.evaluate(operand)?.into_parts().1;
+            let validity = match operand.downcast_ref::<Column>() {
+                Some(column) => {
+                    let codes = &self.inputs[column.index()].as_coded()?.codes;
+                    with_codes!(codes, |codes| map_values(codes, |code| code != 0))
+                }
+                None => self.evaluate(operand)?.into_parts().1,
+            };
             let values = map_values(&validity, move |is_valid| i64::from(is_valid != is_negated));
             Some(Integers { values, validity: None, bounds: (0, 1) })
         }

@@ -76,7 +76,8 @@ pub enum Values {
         /// One less than the least value.
         base: i64,
     },
-    /// The code is an index into these distinct strings, of which the first is a placeholder.
+    /// The code is an index into these distinct strings, of which the first is a placeholder. The
+    /// others ascend.
     Strings(Arc<StringViewArray>),
     /// The code is 1, and these are the values of the rows, with 0.0 for NULL.
     Floats(ScalarBuffer<f64>),

@@ -49,6 +49,16 @@ impl Selection {
         *self = Self { selected_count: 0, mask: None, ..*self };
     }
 
+    /// Also selects the rows that `other` does.
+    pub fn add_rows(&mut self, other: Self) {
+        if self.is_empty() || other.is_full() {
+            *self = other;
+        } else if let (Some(mask), Some(other)) = (&mut self.mask, &other.mask) {
+            update_pairs(mask, other, |is_selected, other| *is_selected |= other);
+            self.selected_count = count_true(mask);
+        }
+    }
+
     /// Returns the number of rows, selected or not.
     pub fn get_row_count(&self) -> usize {
         self.row_count

@@ -13,7 +13,7 @@ use datafusion::logical_expr::{
 };
 use num_bigint::{BigInt, Sign};
 
-use super::digits::Digits;
+use super::digits::{Digits, POWERS_OF_TEN};
 use super::encoding::canonicalize_bits;
 use super::powers::round_square_root;
 use super::rows::{DecimalColumn, Operands};
@@ -21,7 +21,7 @@ use super::value::{BigDecimal, Decimal};
 use super::{NUMERIC, create_overflow_error};
 use crate::Kernel;
 use crate::mergeable::{
-    AccumulatorFactory, Finalizer, MergeableState, create_state_fields, read_bytes,
+    AccumulatorFactory, Finalizer, MergeableState, add_each_row, create_state_fields, read_bytes,
 };
 
 /// Followed by `sum`, `var`, `var_pop`, `stddev` or `stddev_pop`, it names an aggregate of any
@@ -89,6 +89,17 @@ impl ExactSum {
                 *self = Self { inline_part: Decimal::default(), allocated_part };
             }
         }
+    }
+
+    /// Returns `None`, and does nothing, unless `value` fits 128 bits at the scale of the sum. It has
+    /// no branch on the scale, which differs unpredictably among quotients.
+    #[inline(always)]
+    fn add_narrow_value(&mut self, value: Decimal<i128>) -> Option<()> {
+        let Decimal { digits, scale } = &mut self.inline_part;
+        let factor = *POWERS_OF_TEN.get(usize::try_from(*scale - value.scale).ok()?)? as i128;
+        let fits = value.digits.count_bits() + factor.count_bits() < i128::BITS;
+        *digits = digits.try_add(&i256::from_i128(fits.then(|| value.digits * factor)?))?;
+        Some(())
     }
 
     fn to_big_decimal(&self) -> BigDecimal {
@@ -160,6 +171,31 @@ impl<const N: usize> MergeableState for PowerSums<N> {
             visit(row, term);
         }
         Ok(())
+    }
+
+    fn add_rows(
+        states: &mut [Self],
+        arguments: &[ArrayRef],
+        get_index: impl Fn(usize) -> Option<usize>,
+    ) -> Result<()> {
+        if N > 1 {
+            return add_each_row(states, arguments, get_index);
+        }
+        let column = DecimalColumn::new(&arguments[0])?;
+        let add_row = |row: usize| {
+            let Some(index) = get_index(row) else { return Ok(()) };
+            let PowerSums { row_count, sums } = &mut states[index];
+            *row_count += 1;
+            if column.get_value(row).and_then(|it| sums[0].add_narrow_value(it)).is_none() {
+                sums[0]
+                    .add_sum(&ExactSum::new(column.get_value(row), || column.get_big_value(row))?);
+            }
+            Ok(())
+        };
+        match arguments[0].logical_nulls() {
+            Some(nulls) => nulls.valid_indices().try_for_each(add_row),
+            None => (0..arguments[0].len()).try_for_each(add_row),
+        }
     }
 
     fn get_distinct_key(value: i256) -> i256 {

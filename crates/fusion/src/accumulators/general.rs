@@ -1,21 +1,22 @@
 //! Feeds the selected rows to any of DataFusion's aggregates.
 
-use std::cmp::Ordering;
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, ListArray, UInt32Array};
 use arrow::buffer::{BooleanBuffer, OffsetBuffer};
 use arrow::compute::take;
-use arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::GroupsAccumulatorAdapter;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
+use datafusion::physical_expr::expressions::Literal;
 use shoal_vector::Vector;
 use shoal_vector::loops::map_values;
 
+use super::extreme_codes::ExtremeCodes;
 use super::seen_values::SeenValues;
-use super::strings::StringExtrema;
+use super::strings::{StringExtrema, find_string_direction};
 use super::{Assignment, SPARE_ENTRY_COUNT, create_list_accumulator};
 use crate::program::Operand;
 use crate::rows::Rows;
@@ -26,20 +27,24 @@ pub fn create_groups_accumulator(
 ) -> Result<Box<dyn GroupsAccumulator>> {
     if let Some(accumulator) = create_list_accumulator(function) {
         Ok(accumulator)
-    } else if let name @ ("min" | "max") = function.fun().name()
-        && *function.field().data_type() == DataType::Utf8View
-    {
-        Ok(Box::new(StringExtrema::new(if name == "min" {
-            Ordering::Less
-        } else {
-            Ordering::Greater
-        })))
+    } else if let Some(direction) = find_string_direction(function) {
+        Ok(Box::new(StringExtrema::new(direction)))
     } else if function.groups_accumulator_supported() {
         function.create_groups_accumulator()
     } else {
         let function = function.clone();
         Ok(Box::new(GroupsAccumulatorAdapter::new(move || function.create_accumulator())))
     }
+}
+
+/// Returns whether the result of `function` depends only on the set of its first argument's values.
+pub(crate) fn has_set_input(function: &AggregateFunctionExpr) -> bool {
+    let arguments = function.expressions();
+    let Some((value, others)) = arguments.split_first() else { return false };
+    let sorts_itself = matches!(function.fun().name(), "array_agg" | "string_agg");
+    function.is_distinct()
+        && others.iter().all(|it| it.is::<Literal>())
+        && function.order_bys().iter().all(|key| sorts_itself && key.expr.eq(value))
 }
 
 /// Returns the states of an empty `accumulator` in which each row is a group.
@@ -60,6 +65,8 @@ pub(super) struct GeneralAccumulator<'a> {
     filter: Option<&'a Operand>,
     /// Set if only the first row with each value in a group matters.
     seen_values: Option<SeenValues>,
+    /// Set for a `min` or a `max` of strings.
+    extreme_codes: Option<ExtremeCodes>,
 }
 
 impl<'a> GeneralAccumulator<'a> {
@@ -68,12 +75,12 @@ impl<'a> GeneralAccumulator<'a> {
         arguments: &'a [Operand],
         filter: Option<&'a Operand>,
     ) -> Result<Self> {
-        let is_set = function.is_distinct()
-            && filter.is_none()
-            && create_list_accumulator(function).is_some();
-        let (accumulator, seen_values) =
-            (create_groups_accumulator(function)?, is_set.then(SeenValues::default));
-        Ok(Self { accumulator, arguments, filter, seen_values })
+        let (accumulator, seen_values) = (
+            create_groups_accumulator(function)?,
+            has_set_input(function).then(SeenValues::default),
+        );
+        let extreme_codes = find_string_direction(function).map(ExtremeCodes::new);
+        Ok(Self { accumulator, arguments, filter, seen_values, extreme_codes })
     }
 
     pub(super) fn add_rows(
@@ -85,16 +92,20 @@ impl<'a> GeneralAccumulator<'a> {
         let arguments = self.arguments.iter().map(|argument| rows.evaluate(argument));
         let (arguments, mut selection) =
             (arguments.collect::<Result<Vec<_>>>()?, rows.get_selection().clone());
-        if let Some(seen_values) = &mut self.seen_values {
-            let entries = match assignment {
-                Assignment::Single(entry) => &vec![*entry as u32; selection.get_row_count()],
-                Assignment::Each(entries) => entries,
-            };
-            let entry_count = SPARE_ENTRY_COUNT as usize + group_count;
-            seen_values.drop_repeated_rows(&arguments[0], entries, entry_count, &mut selection);
-        }
         if let Some(filter) = self.filter {
             selection.retain_true(&rows.evaluate(filter)?.encode_values())?;
+        }
+        let list_entries = || match assignment {
+            Assignment::Single(entry) => {
+                Cow::from(vec![*entry as u32; rows.get_selection().get_row_count()])
+            }
+            Assignment::Each(entries) => Cow::from(entries),
+        };
+        let entry_count = SPARE_ENTRY_COUNT as usize + group_count;
+        if let Some(seen) = &mut self.seen_values {
+            seen.drop_repeated_rows(&arguments[0], &list_entries(), entry_count, &mut selection);
+        } else if let Some(codes) = &mut self.extreme_codes {
+            codes.drop_dominated_rows(&arguments[0], &list_entries(), entry_count, &mut selection);
         }
         let indices = selection.list_indices();
         let decode = |vector: &Vector| match selection.is_full() {
@@ -115,7 +126,9 @@ impl<'a> GeneralAccumulator<'a> {
     }
 
     pub(super) fn get_memory_bytes(&self) -> usize {
-        self.accumulator.size() + self.seen_values.as_ref().map_or(0, SeenValues::get_memory_bytes)
+        self.accumulator.size()
+            + self.seen_values.as_ref().map_or(0, SeenValues::get_memory_bytes)
+            + self.extreme_codes.as_ref().map_or(0, ExtremeCodes::get_memory_bytes)
     }
 
     /// `groups` ascend.

@@ -3,6 +3,7 @@
 //! States are arrays of *entries*: first the spare ones, then those of each group in turn.
 
 mod deduplication;
+mod extreme_codes;
 mod float_sums;
 mod general;
 mod lists;
@@ -25,10 +26,12 @@ use shoal_vector::{Code, CodedVector, Selection, Vector, with_codes};
 
 use self::general::GeneralAccumulator;
 pub use self::general::create_groups_accumulator;
+pub(crate) use self::general::has_set_input;
 pub use self::lists::create_list_accumulator;
 use self::native::{Input, NativeAccumulator};
 pub(crate) use self::native::{convert_to_states, rank_floats};
 use self::packed_sums::{PackedSums, Target, Term};
+pub(crate) use self::strings::find_string_direction;
 use crate::program::{Aggregate, Operand};
 use crate::rows::Rows;
 use crate::{check_preemption, create_fallback_error};
@@ -97,7 +100,14 @@ impl Accumulator<'_> {
     /// Returns the argument of a native accumulator.
     fn evaluate_argument(&self, rows: &Rows) -> Result<Option<CodedVector>> {
         let Self::Native(_, argument) = self else { return Ok(None) };
-        match rows.evaluate(argument)? {
+        let vector = match rows.evaluate(argument)? {
+            // The values that exceed 64 bits may all be in rows that are not selected.
+            plain @ Vector::Plain(_) => {
+                plain.clear_rows(&rows.get_selection().get_mask())?.encode_values()
+            }
+            coded => coded,
+        };
+        match vector {
             Vector::Coded(vector) => Ok(Some(vector)),
             Vector::Plain(_) => Err(create_fallback_error("an argument has no coded form")),
         }

@@ -6,9 +6,11 @@ use std::sync::Arc;
 use arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, MAX_INLINE_VIEW_LEN, StringViewBuilder,
 };
+use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 use datafusion::common::Result;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
+use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 
 use super::general::convert_rows_to_states;
 
@@ -34,6 +36,15 @@ struct Extremum {
 impl StringExtrema {
     pub(super) fn new(direction: Ordering) -> Self {
         Self { direction, extrema: Vec::new(), suffixes: Vec::new(), suffix_bytes: 0 }
+    }
+}
+
+/// If `function` is a `min` or a `max` of strings, returns the `direction` of its [`StringExtrema`].
+pub(crate) fn find_string_direction(function: &AggregateFunctionExpr) -> Option<Ordering> {
+    match (function.fun().name(), function.field().data_type()) {
+        ("min", DataType::Utf8View) => Some(Ordering::Less),
+        ("max", DataType::Utf8View) => Some(Ordering::Greater),
+        _ => None,
     }
 }
 

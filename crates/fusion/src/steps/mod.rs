@@ -19,7 +19,7 @@ use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::execution::memory_pool::MemoryReservation;
-use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_expr::expressions::{CaseExpr, Column, Literal};
 use datafusion::physical_expr::{LexOrdering, PhysicalExprRef, PhysicalSortExpr};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::AggregateExec;
@@ -40,6 +40,8 @@ const MAX_ROW_COUNT: usize = 4 << 20;
 const DECODED_ROW_COUNT: usize = 8 << 10;
 /// What a step needs for each row besides its columns: groups, indices and a bitmap of keys.
 const SCRATCH_BYTES_PER_ROW: usize = 64;
+/// A longer literal is not repeated for each row.
+const MAX_LABEL_BYTES: usize = 64;
 
 /// One operator.
 pub struct VectorStep {
@@ -250,15 +252,28 @@ fn compile_expression(expression: &PhysicalExprRef, input: &Schema) -> Result<Ro
         let data_type = node.data_type(input)?;
         Ok(node.children().is_empty() && !data_type.is_nested()
             || data_type.is_primitive()
-            || data_type == DataType::Boolean)
+            || data_type == DataType::Boolean
+            || is_short_label(node))
     };
     let compiled = RowExpression::new(expression, input.fields())?;
     if expression.exists(|node| is_bounded(node).map(|it: bool| !it))?
-        || !expression.is::<Column>() && expression.data_type(input)?.is_string()
+        || !expression.is::<Column>()
+            && !is_short_label(expression)
+            && expression.data_type(input)?.is_string()
     {
         return Err(create_fallback_error("an expression computes values of unbounded size"));
     }
     Ok(compiled)
+}
+
+/// Returns whether `node` is a short string literal, or a `CASE` that chooses among those.
+fn is_short_label(node: &PhysicalExprRef) -> bool {
+    if let Some(case) = node.downcast_ref::<CaseExpr>() {
+        let results = case.when_then_expr().iter().map(|(_, result)| result);
+        return results.chain(case.else_expr()).all(is_short_label);
+    }
+    let text = node.downcast_ref::<Literal>().and_then(|it| it.value().try_as_str());
+    text.is_some_and(|text| text.is_none_or(|it| it.len() <= MAX_LABEL_BYTES))
 }
 
 fn compile_expressions<'a>(
