@@ -18,5 +18,7 @@
 
 **Leads ruled out.** Spark 4.1 also returns `abcdef` for a `varchar(3)`, so it is not cut. It refuses an unannotated `INT32` of 125 under `decimal(10,2)`; the file says that it is the integer 125, which Shoal returns.
 
-**Open.** A tester (a model) showed that a trimmed column no longer equals its padded value, as in a join with a `string` copy. That needs a column type that ignores trailing spaces
-in comparisons. The fix stays, because unpadded constants, which missed before, are the usual form. `test_char_column_equals_a_padded_value` is expected to fail.
+**Regressions.** A tester (a model) showed that a trimmed column no longer equalled its padded value: see [`char(n)`](a6-char-columns.md).
+
+Another found `pathGlobFilter '*.parquet'` refused. A filter of that form is now checked against each listing, and refused only if a file lacks its suffix
+(`test_file_name_filter_is_refused_only_if_it_omits_a_file`). Applying it was not tried: whether Spark does so for a table with registered partitions was not checked.

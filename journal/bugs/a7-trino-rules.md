@@ -23,11 +23,13 @@
 | `reduce` that nests its state, `combinations` of 9,999, `array_join` of 1 GB, a field of 70,000 letters | Each is refused before it allocates |
 
 **`IN` depends on Trino's plan.** Its semi join matches `(2, NULL)` with itself. Its optimiser makes a conjunct of a filter, or a correlated subquery, a join by `=`, which does not; it leaves the filter of `UPDATE` and `DELETE` alone.
-Shoal decides this from the syntax. Trino can also push a test down from an outer query or from an aggregate's `FILTER`, and Shoal does not follow that. PostgreSQL's rule happened to agree there, and was wrong in the select list, under `OR` and under `NOT`.
+Shoal finds the plain conjuncts in the syntax, and the others in the bound plan: `filtered_lookups.rs` folds constants and pushes conjuncts through subqueries, joins, unions and `FILTER`.
+DataFusion's own pushdown was not used, because it also simplifies forms that Trino leaves, such as `test = true`. Of about 130 probes against Trino 434, the kinds in the known issues still differ, as they did before.
+A first version let a comparison in an upper join's `ON` make a lower join inner. Trino does that too late to matter.
 
 **What failed.** An exact comparison of a date with an instant differed from Trino, whose optimiser takes the instant's own day. The shortest digits of a `real` differed from Java 17's in 1,136 of 3,000 values; now none do.
 
-**Open.** That pushdown, and offsets before 1970. Trino has two editions of the time zone database: `from_iso8601_timestamp('0012')` in Amsterdam is read at +00:19:32 and printed at +00:17:30, as 23:57:58 of the day before.
+**Open.** Those kinds, and offsets before 1970. Trino has two editions of the time zone database: `from_iso8601_timestamp('0012')` in Amsterdam is read at +00:19:32 and printed at +00:17:30, as 23:57:58 of the day before.
 Shoal has the edition that Trino prints by. Matching both needs the other one's data. Both bugs have expected failures.
 Map order and the sketches of `approx_*` are not defined by Trino. A stored Trino view that PostgreSQL's dialect reads still uses UTC, as `docs/views.md` says.
 
@@ -52,4 +54,4 @@ A node of `1ef05d79` does not know `shoal.locale`, so only another locale than `
 |---|---|---|
 | `NOT IN` over `CROSS JOIN UNNEST` selected, and `DELETE` removed, a row with a NULL field | References that the subquery resolves itself counted as correlation | The optimiser's `is_correlated` decides |
 | `> ALL` of a `TABLESAMPLE` gave no rows | The sample's `random()` had no number, so the copies of the subquery were sampled separately | It is numbered like other volatile calls |
-| A row with NULL matches under `'a' = 'b' OR …` or in an outer join's `ON` | Trino's optimiser makes those conjuncts too | Open, with an expected failure. The old rule was wrong for every other `OR`, so it was not restored |
+| A row with NULL matches under `'a' = 'b' OR …` or in an outer join's `ON` | Trino's optimiser makes those conjuncts too | The conjuncts are found in the plan |

@@ -19,6 +19,6 @@ The trimming went too, because without the read side a value written as `'a '` w
 
 **Cost.** Tables of `1ef05d79` have no rules, and other engines ignore them. A too long value is `22000`, where PostgreSQL has `22001`.
 
-**Open.** A `char(n)` column acts as `text`, as in `1ef05d79`. The fix needs `char` as a type of its own in every comparison, view and dialect.
+`char(n)` has since become [a type of its own](a6-char-columns.md).
 
 **Tests.** `test_column_keeps_its_precision_and_length` and the four after it in `python/tests/writes/test_assignments.py`.

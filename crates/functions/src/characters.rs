@@ -11,6 +11,9 @@ use super::text::format_each;
 use super::{Kernel, get_row};
 use crate::error::wrap_error;
 
+/// The metadata key of a text field whose trailing spaces a scan removes.
+pub const PADDED_KEY: &str = "shoal.padded";
+
 /// `(integer) -> text`.
 pub const FROM_CODE_POINT: Kernel = Kernel::new("pg.chr", |arguments| {
     format_each(&arguments.get_primitives::<Int32Type>(0)?, |output, code| {
@@ -64,12 +67,24 @@ pub const TRUNCATE: Kernel = Kernel::new("pg.truncate_text", |arguments| {
     let prefixes = texts.iter().map(|text| text.map(|text| &text[..find_end(text)]));
     Ok(Arc::new(prefixes.collect::<StringViewArray>()))
 });
-/// `(text, literal length, literal column name) -> text`: fails if the text, without its trailing spaces, is
+/// `(text) -> text`: the cast of a `char(n)` to `text`.
+pub const TRIM_SPACES: Kernel =
+    Kernel::new("pg.trim_spaces", |arguments| Ok(Arc::new(trim_spaces(arguments.get_texts(0)?))));
+/// `(text, literal length) -> text`: appends spaces to a text that is shorter than `length`.
+pub const PAD_SPACES: Kernel = Kernel::new("pg.pad_spaces", |arguments| {
+    let length: usize = arguments.get_literal(1).parse().unwrap_or_default();
+    format_each(&arguments.get_texts(0)?, |output, text| {
+        output.push_str(text);
+        output.extend(std::iter::repeat_n(' ', length.saturating_sub(text.chars().count())));
+        Ok(())
+    })
+});
+/// `(text, literal length, literal column name) -> text`: removes the trailing spaces, and fails if the rest is
 /// longer than `length`.
 pub const CHECK_LENGTH: Kernel = Kernel::new("pg.check_length", |arguments| {
     let length = arguments.get_literal(1).parse().unwrap_or(usize::MAX);
-    let texts = arguments.get_texts(0)?;
-    if texts.iter().flatten().any(|it| it.trim_end_matches(' ').chars().nth(length).is_some()) {
+    let texts = trim_spaces(arguments.get_texts(0)?);
+    if texts.iter().flatten().any(|it| it.chars().nth(length).is_some()) {
         let name = arguments.get_literal(2);
         let message = format!("a value is too long for column {name:?} of type char({length})");
         return Err(wrap_error(ErrorKind::InvalidData, message));
@@ -100,6 +115,13 @@ pub const SPLIT: Kernel = Kernel::new("pg.split", |arguments| {
     }
     Ok(Arc::new(results.finish()))
 });
+
+fn trim_spaces(texts: StringViewArray) -> StringViewArray {
+    if !texts.iter().flatten().any(|it| it.ends_with(' ')) {
+        return texts;
+    }
+    texts.iter().map(|text| text.map(|it| it.trim_end_matches(' '))).collect()
+}
 
 pub(super) fn to_simple_uppercase(character: char) -> char {
     character.to_uppercase().exactly_one().unwrap_or(character)

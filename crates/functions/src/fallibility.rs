@@ -36,9 +36,11 @@ const INFALLIBLE_FUNCTIONS: [&str; 15] = [
     "upper",
 ];
 
-const INFALLIBLE_KERNELS: [Kernel; 12] = [
+const INFALLIBLE_KERNELS: [Kernel; 14] = [
     IDENTITY,
     characters::LOWERCASE,
+    characters::PAD_SPACES,
+    characters::TRIM_SPACES,
     decimals::ABSOLUTE_VALUE,
     decimals::FROM_FIXED,
     decimals::GREATER_SCALE,

@@ -14,8 +14,11 @@ use futures::future::{BoxFuture, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use shoal_core::{AccountLease, Error, ErrorKind, Result, qualify_namespace};
-use shoal_sql::{Description, Query, Session, TEMPORARY_NAMESPACE, convert_error};
+use shoal_core::{AccountLease, Error, ErrorKind, Result, qualify_namespace, split_namespace};
+use shoal_sql::{
+    Description, Query, STAGED_TABLE, Session, StagedKind, StagedPhase, StagedWrite,
+    TEMPORARY_NAMESPACE, convert_error,
+};
 
 use crate::constants::Constants;
 use crate::context::Context;
@@ -76,6 +79,16 @@ impl TableEntry {
     pub fn is_temporary(&self) -> bool {
         self.namespace == TEMPORARY_NAMESPACE
     }
+
+    fn is_staged(&self, staged: &StagedWrite) -> bool {
+        self.name == staged.name && self.qualify_namespace() == staged.namespace
+    }
+}
+
+/// Returns the write by which the transaction of `session` has created or dropped a table.
+fn find_staged_definition(session: &Session) -> Option<&StagedWrite> {
+    let staged = session.get_staged_write();
+    staged.filter(|it| it.phase == StagedPhase::Open && !matches!(it.kind, StagedKind::Append))
 }
 
 /// The tables that queries can read, whatever the user. The default `catalog` is `None`.
@@ -207,6 +220,18 @@ impl SystemCatalog {
             true => self.source.list_tables(catalog).await?,
             false => Vec::new(),
         };
+        if let Some(staged) = find_staged_definition(session) {
+            let (staged_catalog, namespace) = split_namespace(&staged.namespace);
+            tables.retain(|table| !table.is_staged(staged));
+            if matches!(staged.kind, StagedKind::Create(..)) && staged_catalog == catalog {
+                let entry = TableEntry::create_virtual(namespace, &staged.name);
+                tables.push(TableEntry {
+                    catalog: catalog.map(str::to_owned),
+                    kind: TableKind::Table,
+                    ..entry
+                });
+            }
+        }
         tables.retain(|table| grants.can_read_table(&table.qualify_namespace(), &table.name));
         let virtual_tables =
             (self.source.list_virtual_tables().into_iter()).map(|(namespace, name)| TableEntry {
@@ -234,12 +259,13 @@ impl SystemCatalog {
         tables: Vec<TableEntry>,
         is_named: bool,
     ) -> Result<Vec<SchemaRef>> {
-        let loads = tables.iter().map(|table| match table.is_temporary() {
-            true => {
-                ready(Ok(session.find_temporary_object(&table.name).map(|it| it.schema.clone())))
-                    .boxed()
-            }
-            false => self.source.load_schema(table),
+        let find_schema = |name| {
+            ready(Ok(session.find_temporary_object(name).map(|it| it.schema.clone()))).boxed()
+        };
+        let loads = tables.iter().map(|table| match find_staged_definition(session) {
+            _ if table.is_temporary() => find_schema(table.name.as_str()),
+            Some(staged) if table.is_staged(staged) => find_schema(STAGED_TABLE),
+            _ => self.source.load_schema(table),
         });
         let loads = tables.iter().zip(loads).collect();
         let schemas = self.collect_details(loads, is_named).await?.into_iter();

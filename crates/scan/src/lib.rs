@@ -109,10 +109,10 @@ pub use read_counts::ReadCounter;
 pub use row_mask::RowMask;
 pub use segment::{RowOrigin, Segment};
 pub use sharing::{SMALL_FILE_BYTES, WeakMap};
+pub use shoal_functions::characters::PADDED_KEY;
 pub use sort_bound::SortBound;
 pub use spec::{
-    MappedField, PADDED_KEY, POSITION_FIELD_ID, RowVisibility, ScanSpec, contains_field_id,
-    get_field_id,
+    MappedField, POSITION_FIELD_ID, RowVisibility, ScanSpec, contains_field_id, get_field_id,
 };
 pub use split::Split;
 pub use struct_fields::narrow_struct_columns;

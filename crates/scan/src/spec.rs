@@ -17,9 +17,6 @@ const CONVERSION_VERSION: u8 = 3;
 /// Iceberg's field ID for a row's position in its file. A scan computes the column that has it.
 pub const POSITION_FIELD_ID: i32 = 2147483645;
 
-/// The metadata key of a text field whose trailing spaces a scan removes.
-pub const PADDED_KEY: &str = "shoal.padded";
-
 /// The columns that a scan produces, and the rules that find them in a data file.
 ///
 /// A field that has `PARQUET:field_id` metadata takes its values from the first of these that

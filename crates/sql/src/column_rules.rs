@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 
 use arrow::datatypes::{DataType, Field, Fields};
-use datafusion::sql::sqlparser::ast::{
-    self, CharacterLength, ExactNumberInfo, SelectItem, SetExpr,
-};
+use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo, SelectItem};
 use serde::{Deserialize, Serialize};
 use shoal_functions::decimals::ARROW_SCALE_KEY;
 
@@ -23,15 +21,17 @@ pub(crate) const COLUMN_RULE_KEY: &str = "shoal.column_rule";
 pub enum ColumnRule {
     /// `time(p)` or `timestamp(p)`.
     TimePrecision(u64),
-    /// `char(n)`. Only the length of a written value is checked, and the column is read as text.
+    /// `char(n)`. Shoal stores a value without its trailing spaces. The length 0 stands for none.
     CharLength(u64),
     /// `numeric` without a precision, declared or computed. Its stored scale was not the user's choice.
     UnconstrainedNumeric,
-    /// Whether an expression in a new table's select list fixes the scale of a `numeric`, as a cast to
-    /// `numeric(p, s)` does. No column stores this rule.
+    /// Whether the query of a new table fixes the scale of a `numeric`, as a cast to `numeric(p, s)`
+    /// does. No Iceberg table stores this rule.
     FixedScale(bool),
     /// `jsonb`, which is stored as text. Its binary format begins with a version byte.
     Jsonb,
+    /// `varchar`, whose trailing spaces a comparison with `char(n)` ignores.
+    Varchar,
 }
 
 impl ColumnRule {
@@ -55,11 +55,10 @@ impl ColumnRule {
                         Kind::Interval | Kind::Time | Kind::Timestamp | Kind::TimestampTz
                     )
             }
-            Self::FixedScale(_) => false,
-            Self::CharLength(_) | Self::Jsonb => {
+            Self::CharLength(_) | Self::Jsonb | Self::Varchar => {
                 kind == Kind::Text && !field.data_type().is_nested()
             }
-            Self::UnconstrainedNumeric => kind.is_numeric(),
+            Self::UnconstrainedNumeric | Self::FixedScale(_) => kind.is_numeric(),
         };
         if is_applicable {
             let text = serde_json::to_string(&self).expect("a rule has no map");
@@ -105,17 +104,19 @@ impl ColumnRule {
         }
     }
 
-    fn from_type_name(name: &ast::DataType) -> Option<Self> {
+    /// Returns the rule of a cast to `name`. A column definition is a cast of NULL.
+    pub(crate) fn from_cast(name: &ast::DataType, is_null: bool) -> Self {
+        let rule = Self::from_type_name(name).filter(|rule| is_null || !rule.is_numeric());
+        rule.unwrap_or(Self::FixedScale(false))
+    }
+
+    pub(crate) fn from_type_name(name: &ast::DataType) -> Option<Self> {
         use ast::DataType as Name;
         match name {
             _ if let Some(name) = get_element_name(name) => Self::from_type_name(name),
             Name::Interval { precision, .. }
             | Name::Time(precision, _)
             | Name::Timestamp(precision, _) => precision.map(Self::TimePrecision),
-            Name::Char(length) | Name::Character(length) => Some(Self::CharLength(match length {
-                Some(CharacterLength::IntegerLength { length, .. }) => *length,
-                _ => 1,
-            })),
             Name::Numeric(digits) | Name::Decimal(digits) | Name::Dec(digits) => {
                 Some(if *digits == ExactNumberInfo::None {
                     Self::UnconstrainedNumeric
@@ -124,31 +125,12 @@ impl ColumnRule {
                 })
             }
             Name::JSONB => Some(Self::Jsonb),
+            Name::Varchar(_) | Name::CharVarying(_) | Name::CharacterVarying(_) => {
+                Some(Self::Varchar)
+            }
             _ => None,
         }
     }
-}
-
-/// Returns the rules of the first columns of `tree`, the query of a new table in PostgreSQL's dialect. A
-/// column definition is a cast of NULL in it.
-pub(crate) fn list_column_rules(tree: &ast::Query) -> Vec<Option<ColumnRule>> {
-    let SetExpr::Select(select) = &*tree.body else { return Vec::new() };
-    let find_rule = |mut expr: &ast::Expr| {
-        while let ast::Expr::Nested(inner) = expr {
-            expr = inner;
-        }
-        let rule = match expr {
-            ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_) => return None,
-            ast::Expr::Cast { expr, data_type, .. } => {
-                let is_null =
-                    matches!(&**expr, ast::Expr::Value(it) if it.value == ast::Value::Null);
-                ColumnRule::from_type_name(data_type).filter(|rule| is_null || !rule.is_numeric())
-            }
-            _ => None,
-        };
-        rule.or(Some(ColumnRule::FixedScale(false)))
-    };
-    list_leading_exprs(select).map(find_rule).collect()
 }
 
 /// Returns the expressions of the select list before its first wildcard, whose column count is unknown.

@@ -12,6 +12,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::ExecutionPlan;
 use itertools::{Either, Itertools};
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_functions::characters::PADDED_KEY;
 use shoal_functions::deadline::run_with_timeout;
 use shoal_functions::trino::types::TYPE_KEY;
 
@@ -246,6 +247,10 @@ fn name_result_columns(schema: &Schema, columns: &[OutputColumn]) -> SchemaRef {
     let fields = fields.map(|(field, column)| {
         let mut field = field.as_ref().clone().with_name(&column.name);
         field.metadata_mut().remove(COLUMN_RULE_KEY);
+        field.metadata_mut().remove(PADDED_KEY);
+        if let Some(rule) = column.rule {
+            field = rule.attach_to(field);
+        }
         if let Some(trino_type) = &column.value.sql_type.trino_type {
             field.metadata_mut().insert(TYPE_KEY.to_owned(), trino_type.encode());
         }

@@ -10,8 +10,8 @@ use shoal_commit::{FileLayout, RowChanges, RowClause};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_functions::decimals::NUMERIC;
 use shoal_sql::{
-    COLUMN_RULES_PROPERTY, ColumnRule, Dialect, RowClause as SqlClause, Session, TableDefinition,
-    TextConverter, WRITE_DEFAULT_KEY, Write, WriteAction,
+    COLUMN_RULES_PROPERTY, ColumnRule, Dialect, RowClause as SqlClause, Session, TextConverter,
+    WRITE_DEFAULT_KEY, Write, WriteAction,
 };
 
 use crate::row_changes::LEADING_COLUMN_COUNT;
@@ -33,16 +33,14 @@ pub(crate) fn describe_input_columns(
 }
 
 /// Returns the [`COLUMN_RULES_PROPERTY`] of a new `schema` for `columns`, or `None` if no column has a rule.
-pub(crate) fn format_column_rules(
-    schema: &Value,
-    columns: &Fields,
-    definition: &TableDefinition,
-) -> Option<String> {
+pub(crate) fn format_column_rules(schema: &Value, columns: &Fields) -> Option<String> {
     let rules = columns.iter().enumerate().filter_map(|(index, column)| {
-        let declared = definition.column_rules.get(index).copied().flatten();
+        let declared = ColumnRule::from_field(column);
         let is_computed = match column.data_type() {
             _ if declared == Some(ColumnRule::FixedScale(true)) => false,
-            DataType::Decimal128(..) => !has_fixed_scale(column, declared),
+            DataType::Decimal128(..) => !has_fixed_scale(column),
+            // A transaction's temporary table has such an array.
+            DataType::List(element) => *element.data_type() == NUMERIC,
             other => *other == NUMERIC,
         };
         let declared = declared.filter(|it| !matches!(it, ColumnRule::FixedScale(_)));

@@ -626,7 +626,7 @@ fn create_properties(
 ) -> Value {
     let mut properties = json!({"write.parquet.compression-codec": "zstd"});
     let no_rules = previous.get(COLUMN_RULES_PROPERTY).map(|_| "{}".to_owned());
-    if let Some(rules) = format_column_rules(schema, columns, definition).or(no_rules) {
+    if let Some(rules) = format_column_rules(schema, columns).or(no_rules) {
         properties[COLUMN_RULES_PROPERTY] = rules.into();
     }
     if let Some(comment) = &definition.comment {

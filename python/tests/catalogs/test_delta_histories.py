@@ -104,7 +104,8 @@ def test_column_that_is_mapped_by_id_is_converted(warehouse, stored, type_name, 
 def test_char_column_is_not_padded_or_pruned_by_its_padded_bounds(warehouse):
     field = pa.field("n", pa.string(), metadata={"__CHAR_VARCHAR_TYPE_STRING": "char(5)"})
     write_deltalake(warehouse.directory / "db/padded", pa.table([["HAM  "]], pa.schema([field])))
-    assert warehouse.run_query("SELECT n FROM db.padded WHERE n = 'HAM'") == [("HAM",)]
+    for value in ("HAM", "HAM  "):
+        assert warehouse.run_query(f"SELECT n FROM db.padded WHERE n = '{value}'") == [("HAM",)]
 
 
 @pytest.mark.parametrize("row_count", [1, 300_000], ids=["small", "large"])

@@ -290,11 +290,19 @@ def test_char_values_are_not_padded(hive, clause):
         assert hive.run_query(f"SELECT * FROM {name} WHERE {condition}") == [("HAM", ["a"], "eu")]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the column is trimmed text")
 def test_char_column_equals_a_padded_value(hive):
-    hive.run_spark("CREATE TABLE db.padded (code CHAR(5)) USING parquet")
-    hive.run_spark("INSERT INTO db.padded VALUES ('HAM')")
-    assert hive.run_query("SELECT count(*) FROM db.padded WHERE code = 'HAM  '") == [(1,)]
+    hive.run_spark(
+        """CREATE TABLE db.padded (code CHAR(5), copy STRING, pair STRUCT<code: CHAR(4)>,
+        codes ARRAY<CHAR(4)>, region CHAR(4)) USING parquet PARTITIONED BY (region)"""
+    )
+    hive.run_spark("INSERT INTO db.padded VALUES ('HAM', 'HAM  ', struct('a'), array('a'), 'eu')")
+    conditions = """code = 'HAM  ' AND region IN ('eu  ', 'us') AND region >= 'eu  '
+        AND code = copy AND copy IN (SELECT code FROM db.padded) AND codes[1] = 'a   '"""
+    sql = f"SELECT count(*) FROM db.padded p WHERE {conditions} AND p.pair.code = 'a   '"
+    assert hive.run_query(sql) == [(1,)]
+    with connect_postgres(hive.nodes.nodes[0]) as connection:
+        connection.execute("SET shoal.dialect = 'trino'")
+        assert connection.execute(sql).fetchall() == [(1,)]
 
 
 @pytest.mark.xfail(
@@ -305,6 +313,18 @@ def test_partition_that_spark_overwrote_without_rows_is_empty(hive):
     hive.run_spark("INSERT INTO db.emptied VALUES (1, 'a'), (2, 'b')")
     hive.run_spark("INSERT OVERWRITE db.emptied PARTITION (p = 'a') SELECT 3 WHERE false")
     assert hive.run_query("SELECT * FROM db.emptied") == [(2, "b")]
+
+
+def test_file_name_filter_is_refused_only_if_it_omits_a_file(hive):
+    directory = hive.directory / "suffixed"
+    directory.mkdir()
+    pq.write_table(pa.table({"id": [1]}), directory / "a.parquet")
+    options = f"path '{directory}', pathGlobFilter '*.parquet'"
+    hive.run_spark(f"CREATE TABLE db.suffixed (id BIGINT) USING parquet OPTIONS ({options})")
+    hive.compare_with_spark("SELECT * FROM db.suffixed")
+    pq.write_table(pa.table({"id": [2]}), directory / "a.parquet.old")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="pathGlobFilter"):
+        hive.run_query("SELECT * FROM db.suffixed")
 
 
 def test_spark_options_that_select_files_are_refused_by_name(hive):

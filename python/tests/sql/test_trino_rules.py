@@ -164,14 +164,12 @@ def test_saved_result_keeps_its_values(cluster, select_list, dialect, sql, expec
     assert run_statement(cluster, sql).rows == [expected]
 
 
-@pytest.mark.xfail(strict=True, reason="Trino pushes the test into a filter, and joins by =")
 def test_membership_in_an_outer_filter_uses_equality(cluster):
     sql = """SELECT a FROM (SELECT a, (a, b) IN (VALUES (1, 1), (2, NULL)) AS is_member
         FROM (VALUES (1, 1), (2, NULL)) t (a, b)) WHERE is_member"""
     assert run_statement(cluster, sql).rows == [[1]]
 
 
-@pytest.mark.xfail(strict=True, reason="Trino makes the test a conjunct, and joins by =")
 @pytest.mark.parametrize("clause", ["WHERE 'north' = 'all' OR", "RIGHT JOIN (VALUES 1) k (n) ON"])
 def test_membership_in_a_simplified_filter_uses_equality(cluster, clause):
     rows = "(VALUES (1, 1), (2, NULL))"
@@ -179,8 +177,43 @@ def test_membership_in_a_simplified_filter_uses_equality(cluster, clause):
     assert run_statement(cluster, sql).rows == [[1]]
 
 
+UNCONVERTED = pytest.mark.xfail(strict=True, reason="Trino makes the test a conjunct")
+
+
+# The expected values are those of Trino 434. Only a lookup by `=` misses the row 2.
+@pytest.mark.parametrize(
+    ("query", "expected"),
+    [
+        ("SELECT a FROM t WHERE NOT (a = 7 OR NOT {})", [1]),
+        ("SELECT a FROM t WHERE ({0} AND a = 2) OR ({0} AND a = 1)", [1]),
+        ("SELECT a FROM t WHERE if(1 = 1, {}, true)", [1]),
+        ("SELECT a FROM t WHERE {} OR NULL", [1, 2]),
+        ("SELECT count(*) FILTER (WHERE {}) FROM t", [1]),
+        ("SELECT count(*) FILTER (WHERE {}) + count(*) FROM t", [5]),
+        ("SELECT a FROM (SELECT a, {} m FROM t UNION SELECT 9, true) WHERE m", [1, 9]),
+        ("SELECT a FROM (SELECT a, {} m FROM t LIMIT 10) WHERE m", [1, 2]),
+        ("SELECT n FROM t LEFT JOIN k ON {} AND a = n WHERE n > 0", [1]),
+        ("SELECT count(n) FROM t LEFT JOIN k ON {} AND a = n", [2]),
+        ("SELECT a FROM t LEFT JOIN k ON a = n AND {} JOIN k j ON j.n = k.n", [1, 2]),
+        pytest.param(
+            "SELECT n FROM t LEFT JOIN k ON {} AND a = n WHERE n + 1 > 0", [1], marks=UNCONVERTED
+        ),
+        pytest.param("SELECT a FROM t WHERE coalesce(NULL, {})", [1], marks=UNCONVERTED),
+    ],
+)
+def test_membership_uses_equality_where_trino_makes_it_a_conjunct(cluster, query, expected):
+    tables = "t (a, b) AS (VALUES (1, 1), (2, NULL), (3, 3)), k (n) AS (VALUES 1, 2)"
+    sql = f"WITH {tables} " + query.format("((a, b) IN (VALUES (1, 1), (2, NULL)))")
+    assert sorted(it for (it,) in run_statement(cluster, sql).rows) == expected
+
+
 @pytest.mark.xfail(strict=True, reason="Trino parses by a second edition of the time zone database")
 def test_parsed_time_before_1970_has_the_offset_of_trino(cluster):
     sql = "SELECT to_unixtime(from_iso8601_timestamp('1930-01-01'))"
     answer = fetch_answer(cluster.get_http_url(), Case(sql, time_zone="Europe/Amsterdam"))
     assert answer.rows == [[-1262305172.0]]
+
+
+def test_escaped_brace_starts_no_possessive_quantifier(cluster):
+    sql = r"SELECT regexp_extract('a{2}}}', '\{2}+')"
+    assert run_statement(cluster, sql).rows == [["{2}}}"]]

@@ -97,7 +97,6 @@ def test_replaced_table_has_the_precision_of_its_new_definition(connection):
     assert fetch_rows(connection, f"SELECT v::time::text FROM {name}") == [("00:00:00.7",)]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/d11-declared-column-types.md")
 @pytest.mark.parametrize(
     ("expression", "expected"),
     [
@@ -332,3 +331,10 @@ def test_directory_has_no_schema_for_the_user_until_that_has_a_table(tmp_path):
         connection.execute("SET search_path = marts, public; CREATE TABLE first (id int)")
     paths = {str(path.relative_to(tmp_path)) for path in tmp_path.glob("*/*")}
     assert paths == {"public/first", "analyst/second", "analyst/third", "marts/first"}
+
+
+def test_trinos_dialect_copies_an_interval_of_postgres(connection):
+    connection.execute("CREATE TEMP TABLE delays AS SELECT interval '14 months 2 days' AS delay")
+    connection.execute("SET shoal.dialect = 'trino'")
+    connection.execute("INSERT INTO delays SELECT * FROM delays")
+    assert fetch_rows(connection, "SELECT * FROM delays") == [("1 year 2 mons 2 days",)] * 2

@@ -132,8 +132,7 @@ def test_char_column_keeps_its_padding(connection, view):
     rows = connection.execute(f"SELECT code, code = 'ab', code || '.' FROM {view}").fetchall()
     assert rows == [("ab  ", True, "ab.")]
     for operand in ("'ab '", "'ab  '::varchar"):
-        with pytest.raises(errors.FeatureNotSupported, match="padding"):
-            connection.execute(f"SELECT code = {operand} FROM {view}")
+        assert connection.execute(f"SELECT code = {operand} FROM {view}").fetchall() == [(True,)]
 
 
 def test_trino_wildcard_beside_an_unnamed_column(cluster, table):

@@ -3,7 +3,6 @@
 from decimal import Decimal
 
 import pytest
-from psycopg.errors import NumericValueOutOfRange
 
 from writes.test_temporary_objects import fetch_rows
 
@@ -21,6 +20,10 @@ from writes.test_temporary_objects import fetch_rows
         ("SELECT price FROM db.prices", ["1.50", "12.35"]),
         ("SELECT * FROM (TABLE local_prices) AS p", ["1.50", "12.35"]),
         ("SELECT 1::numeric(4, 1)", ["1.0", "12.3"]),
+        ("WITH w AS (SELECT 1::numeric(4, 1) AS n) SELECT * FROM w", ["1.0", "12.3"]),
+        ("SELECT (SELECT 1::numeric(4, 1))", ["1.0", "12.3"]),
+        ("SELECT price FROM db.prices UNION SELECT 1.5::numeric(9, 2)", ["1.50", "12.35"]),
+        ("SELECT price FROM db.prices UNION SELECT 1.5::numeric(8, 2)", ["1.50", "12.345"]),
     ],
 )
 def test_later_value_has_the_scale_that_postgres_gives_it(connection, query, expected):
@@ -64,7 +67,6 @@ def test_default_of_lag_keeps_its_decimal_places(connection):
     assert fetch_rows(connection, "TABLE db.lagged") == [(Decimal("0.25"),)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a numeric is a double there")
 def test_computed_column_is_exact_in_trinos_dialect(connection):
     value = 2**53 + 1
     connection.execute(f"CREATE TEMP TABLE exact AS SELECT sum(n) FROM (VALUES ({value})) v (n)")
@@ -72,7 +74,13 @@ def test_computed_column_is_exact_in_trinos_dialect(connection):
     assert fetch_rows(connection, "SELECT * FROM exact") == [(Decimal(value),)]
 
 
-@pytest.mark.xfail(strict=True, raises=NumericValueOutOfRange, reason="the cast is not seen")
+def test_computed_array_is_exact_in_trinos_dialect(connection):
+    connection.execute("CREATE TEMP TABLE t AS SELECT ARRAY[0.5] AS a")
+    connection.execute("CREATE TEMP VIEW v AS SELECT ARRAY[1 / 4.0] AS a")
+    connection.execute("SET shoal.dialect = 'trino'")
+    assert fetch_rows(connection, "SELECT * FROM t, v") == [([Decimal("0.5")], [0.25])]
+
+
 def test_cast_after_a_wildcard_fixes_the_scale(connection):
     connection.execute(
         "CREATE TABLE db.cast_last AS SELECT *, n::numeric(9, 2) AS price FROM (VALUES (1)) v (n)"

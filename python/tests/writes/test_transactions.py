@@ -283,7 +283,6 @@ def test_repeatable_read_sees_all_tables_at_one_moment(cluster, connection, tabl
         assert list_ids(reader, f"{table}_copy") == ids
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="listings ignore a staged write")
 def test_information_schema_omits_a_table_that_its_transaction_dropped(cluster, table):
     with cluster.connect() as writer:
         writer.execute(f"BEGIN; DROP TABLE {table}")
@@ -291,3 +290,15 @@ def test_information_schema_omits_a_table_that_its_transaction_dropped(cluster, 
         names = writer.execute(sql, [table[3:]]).fetchall()
         writer.execute("ROLLBACK")
     assert names == []
+
+
+def test_information_schema_shows_the_columns_of_its_transaction(cluster, connection, table):
+    sql = "SELECT table_schema, column_name FROM information_schema.columns WHERE table_name = %s"
+    with cluster.connect() as writer:
+        for name in (table[3:], "uncommitted"):
+            committed = connection.execute(sql, [name]).fetchall()
+            writer.execute(f"BEGIN; CREATE OR REPLACE TABLE db.{name} AS SELECT 1 AS staged")
+            assert writer.execute(sql, [name]).fetchall() == [("db", "staged")]
+            assert connection.execute(sql, [name]).fetchall() == committed
+            writer.execute("ROLLBACK")
+            assert writer.execute(sql, [name]).fetchall() == committed

@@ -53,7 +53,7 @@ const MEAN_RUN_LENGTH: u64 = 64;
 /// One version of a Parquet file.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) struct ListedFile {
-    url: Arc<str>,
+    pub url: Arc<str>,
     size: u64,
     e_tag: Option<Arc<str>>,
     /// The time of the last modification if the store has no entity tags, and otherwise 0.

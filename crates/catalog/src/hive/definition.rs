@@ -25,11 +25,13 @@ const REFUSED_PARAMETERS: [(&str, &str); 3] = [
     ("parquet.column.index.access", "parquet.column.index.access"),
 ];
 
+pub(super) const FILE_FILTER_OPTION: &str = "pathGlobFilter";
+
 /// The options of Spark's data source that select files or change their values, each with the values
 /// that have no effect.
 const REFUSED_SPARK_OPTIONS: [(&str, &[&str]); 8] = [
     ("recursiveFileLookup", &["false"]),
-    ("pathGlobFilter", &["*"]),
+    (FILE_FILTER_OPTION, &["*"]),
     ("modifiedBefore", &[]),
     ("modifiedAfter", &[]),
     ("paths", &[]),
@@ -84,6 +86,12 @@ pub(crate) enum FileTable {
 }
 
 impl StorageDescriptor {
+    /// Returns `.parquet` for the [`FILE_FILTER_OPTION`] `*.parquet`, and `None` for another kind of glob.
+    pub(super) fn find_file_suffix(&self) -> Option<&str> {
+        let suffix = self.find_parameter(FILE_FILTER_OPTION)?.strip_prefix('*')?;
+        (!suffix.is_empty() && !suffix.contains(['*', '?', '[', '{', '\\', '/'])).then_some(suffix)
+    }
+
     pub(super) fn for_parquet(url: String) -> Self {
         let input_format = Some(PARQUET_INPUT_FORMATS[0].to_owned());
         Self { location: Some(url), input_format, ..Self::default() }
@@ -182,7 +190,9 @@ impl TableDefinition {
         for (key, neutral_values) in REFUSED_SPARK_OPTIONS {
             let is_neutral =
                 |value: &str| neutral_values.iter().any(|it| it.eq_ignore_ascii_case(value));
-            if storage.find_parameter(key).is_some_and(|it| !is_neutral(it)) {
+            // The listing of each location is checked against such a filter.
+            let is_checked = key == FILE_FILTER_OPTION && storage.find_file_suffix().is_some();
+            if !is_checked && storage.find_parameter(key).is_some_and(|it| !is_neutral(it)) {
                 return refuse(&format!("Spark's option {key}"));
             }
         }
@@ -192,6 +202,9 @@ impl TableDefinition {
         let url = if storage.is_parquet() { storage.get_url(name)? } else { &url };
         Ok(Lookup::Files(match ParquetDefinition::new(name, &self, &storage, url)? {
             Some(definition) => FileTable::Hive(definition.into()),
+            None if storage.find_file_suffix().is_some() => {
+                return refuse(&format!("Spark's option {FILE_FILTER_OPTION}"));
+            }
             None => FileTable::Directory(url.to_owned()),
         }))
     }

@@ -19,6 +19,8 @@ pub(crate) struct ParquetDefinition {
     pub(super) has_registered_partitions: bool,
     /// Spark reads all partitions of its data source as Parquet, whatever their input format.
     pub(super) is_spark_source: bool,
+    /// A file whose name lacks it is refused, because Spark's filter may omit that file.
+    pub(super) file_suffix: String,
     pub(super) digest: u128,
 }
 
@@ -86,7 +88,15 @@ impl ParquetDefinition {
             create_time: definition.create_time.clone(),
         };
         let digest = hasher.digest128();
-        Ok(Some(Self { identity, columns, has_registered_partitions, is_spark_source, digest }))
+        let file_suffix = storage.find_file_suffix().unwrap_or_default().to_owned();
+        Ok(Some(Self {
+            identity,
+            columns,
+            has_registered_partitions,
+            is_spark_source,
+            file_suffix,
+            digest,
+        }))
     }
 }
 

@@ -9,6 +9,7 @@ use percent_encoding::percent_decode_str;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_scan::Constant;
 
+use super::definition::FILE_FILTER_OPTION;
 use super::parquet_definition::{ParquetDefinition, TableIdentity};
 use super::pinned_table::PinnedHiveTable;
 use super::{
@@ -31,6 +32,7 @@ pub(crate) struct HiveTable {
     pub(super) locations: Arc<LocationLoader>,
     has_registered_partitions: bool,
     is_spark_source: bool,
+    file_suffix: String,
     digest: u128,
     store: Arc<dyn PartitionStore>,
 }
@@ -47,6 +49,7 @@ impl HiveTable {
             columns,
             has_registered_partitions,
             is_spark_source,
+            file_suffix,
             digest,
         } = definition;
         let key_columns = &columns[columns.len() - identity.key_names.len()..];
@@ -59,6 +62,7 @@ impl HiveTable {
             locations,
             has_registered_partitions,
             is_spark_source,
+            file_suffix,
             digest,
             store,
         })
@@ -172,7 +176,12 @@ impl HiveTable {
             storage.check_format(&subject)?;
         }
         let url = storage.get_url(&subject)?;
-        Ok((url.into(), self.locations.list_files(url, self.store.get_listing_depth()).await?))
+        let files = self.locations.list_files(url, self.store.get_listing_depth()).await?;
+        if !files.iter().all(|it| it.url.ends_with(&self.file_suffix)) {
+            let feature = format!("Spark's option {FILE_FILTER_OPTION} with a file that it omits");
+            return Err(crate::create_unsupported_error(&self.format_name(), feature));
+        }
+        Ok((url.into(), files))
     }
 
     /// Returns one value for each key, or `None` where `partition` has none of the key's type.

@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use shoal_core::{Error, ErrorKind, Result, TableVersion};
 use shoal_scan::{MappedField, contains_field_id, get_field_id};
+use shoal_sql::COLUMN_RULES_PROPERTY;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 use super::history::OmittedHistory;
@@ -178,7 +179,11 @@ impl TableMetadata {
         let legacy_spec =
             document.partition_spec.map(|fields| PartitionSpec { spec_id: 0, fields });
         let snapshots = document.snapshots.into_iter().flatten();
-        let schemas = convert_schemas(&schemas);
+        let mut schemas = convert_schemas(&schemas);
+        let rules = properties.get(COLUMN_RULES_PROPERTY).and_then(|it| it.as_str());
+        if let Some((schema, rules)) = schemas.get_mut(&current_schema_id).zip(rules) {
+            schema.attach_rules(rules);
+        }
         let name_mapping_conflict = (schemas.get(&current_schema_id))
             .and_then(|schema| find_mapping_conflict(&name_mapping, schema.arrow_schema.fields()));
         // Java writes -1 for a table that has no snapshot.

@@ -11,6 +11,7 @@ use serde::de::{self, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use shoal_scan::Constant;
+use shoal_sql::ColumnRule;
 use shoal_sql::names::COMMENT_KEY;
 
 use super::defaults::parse_default;
@@ -121,6 +122,14 @@ pub(crate) struct TableSchema {
 }
 
 impl TableSchema {
+    /// Gives `query_schema` the `rules` of the table's properties, except those of `numeric`, which
+    /// queries read as its stored decimal.
+    pub(super) fn attach_rules(&mut self, rules: &str) {
+        let fields = self.query_schema.fields();
+        let fields = ColumnRule::attach_all(fields, rules, |it| !it.is_numeric());
+        self.query_schema = Arc::new(Schema::new(fields));
+    }
+
     /// Returns `query_schema`, in which the `required` columns are non-nullable, with the comments.
     pub(crate) fn create_declared_schema(&self) -> SchemaRef {
         let columns =

@@ -41,7 +41,10 @@ impl Pattern {
     pub(crate) fn compile(source: &str) -> Result<Self> {
         let (mut pattern, mut characters) = (String::new(), source.chars().peekable());
         let (mut class_depth, mut has_end_anchor) = (0_usize, false);
+        let mut is_in_count = false;
         while let Some(character) = characters.next() {
+            let ends_count = is_in_count && character == '}';
+            is_in_count = character == '{' || is_in_count && matches!(character, '0'..='9' | ',');
             match character {
                 '\\' => {
                     let name = characters.next();
@@ -57,12 +60,7 @@ impl Pattern {
                 '*' | '+' | '?' if class_depth == 0 && characters.peek() == Some(&'+') => {
                     return Err(create_syntax_error("a possessive quantifier"));
                 }
-                '}' if class_depth == 0
-                    && characters.peek() == Some(&'+')
-                    && pattern
-                        .trim_end_matches(|it| matches!(it, '0'..='9' | ','))
-                        .ends_with('{') =>
-                {
+                '}' if class_depth == 0 && ends_count && characters.peek() == Some(&'+') => {
                     return Err(create_syntax_error("a possessive quantifier"));
                 }
                 // The library has these operators of sets, and Java does not.

@@ -128,8 +128,10 @@ impl Binder<'_> {
         let is_trino = self.typer.dialect == Dialect::Trino;
         let (mut conditions, mut columns) = (Vec::new(), Vec::new());
         for name in &names {
-            let left = self.take_join_column(&mut left, name, "left")?;
-            let right = self.take_join_column(&mut right, name, "right")?.value;
+            let mut left = self.take_join_column(&mut left, name, "left")?;
+            let right = self.take_join_column(&mut right, name, "right")?;
+            left.merge_rule(&right);
+            let right = right.value;
             let condition =
                 self.typer.compare_in_dialect(left.value.clone(), Operator::Eq, right.clone());
             conditions.push(condition?.expr);

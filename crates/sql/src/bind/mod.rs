@@ -50,12 +50,12 @@ pub(crate) use self::query::BoundQuery;
 pub(crate) use self::scope::OutputColumn;
 use self::scope::{Clause, Scope};
 use self::spark::PendingOperands;
-use self::trino::Environment;
+use self::trino::{Environment, rewrite_filtered_lookups};
 use crate::dialects::Dialect;
 use crate::optimize::project_volatile_calls;
 use crate::tables::TableSources;
 use crate::types::{Bound, Typer};
-use crate::{Query, WriteAction};
+use crate::{ColumnRule, Query, WriteAction};
 
 /// Binds one statement.
 pub(crate) struct Binder<'a> {
@@ -77,6 +77,8 @@ pub(crate) struct Binder<'a> {
     environment: Environment,
     /// Whether the text is that of a row filter or a mask.
     is_in_policy: bool,
+    /// Whether [`rewrite_filtered_lookups`] may change the plan.
+    has_row_lookup: bool,
 }
 
 impl<'a> Binder<'a> {
@@ -96,6 +98,7 @@ impl<'a> Binder<'a> {
             template_arguments: None,
             environment: Environment::default(),
             is_in_policy: false,
+            has_row_lookup: false,
         }
     }
 
@@ -104,7 +107,9 @@ impl<'a> Binder<'a> {
         self.typer.statement_dialect = query.get_dialect();
         self.typer.set_dialect(query.get_dialect())?;
         let (tree, write) = (&query.parsed.tree, query.get_write());
-        let BoundQuery { plan, columns } = match write.zip(query.target_columns.as_ref()) {
+        let is_new_table =
+            write.is_some_and(|it| matches!(it.action, WriteAction::CreateTable { .. }));
+        let BoundQuery { mut plan, mut columns } = match write.zip(query.target_columns.as_ref()) {
             Some((write, targets)) if write.changes_rows() => {
                 self.bind_row_changes(tree, targets.fields())?
             }
@@ -113,14 +118,20 @@ impl<'a> Binder<'a> {
             }
             None => {
                 let mut result = self.bind_result(tree, write.is_some())?;
-                if self.typer.dialect == Dialect::Trino
-                    && write.is_some_and(|it| matches!(it.action, WriteAction::CreateTable { .. }))
-                {
+                if self.typer.dialect == Dialect::Trino && is_new_table {
                     result.columns.iter_mut().for_each(|it| it.name = it.name.to_lowercase());
                 }
                 result
             }
         };
+        // Trino widens a declared type to Iceberg's.
+        if !is_new_table || self.typer.dialect != Dialect::Postgres {
+            columns.iter_mut().for_each(|it| it.rule = None);
+        }
+        // Trino leaves the filter of a row change as it is.
+        if self.has_row_lookup && !write.is_some_and(|it| it.changes_rows()) {
+            plan = rewrite_filtered_lookups(plan)?;
+        }
         let plan = self.typer.use_fixed_columns(plan)?;
         Ok(BoundQuery { plan: project_volatile_calls(plan, "volatile")?, columns })
     }
@@ -133,8 +144,15 @@ impl<'a> Binder<'a> {
         {
             column.name = format!("_col{index}");
         }
-        let convert = |value| match is_written {
-            true => self.typer.convert_result_column(self.typer.convert_written_time(value)?),
+        for column in &mut query.columns {
+            let length = column.value.get_char_type().and_then(|it| it.length);
+            let other_rule = column.rule.filter(|it| !matches!(it, ColumnRule::CharLength(_)));
+            column.rule = length.map(ColumnRule::CharLength).or(other_rule);
+        }
+        let convert = |value: Bound| match is_written {
+            true => self
+                .typer
+                .convert_result_column(self.typer.convert_written_time(value.trim_char()?)?),
             false => self.typer.convert_result_column(value),
         };
         let values = query.list_values().into_iter().map(convert).try_collect()?;
@@ -158,6 +176,7 @@ impl<'a> Binder<'a> {
             namespace: _,
             volatile_call_count: _,
             view_count: _,
+            has_row_lookup: _,
             sources: own_sources,
             scopes,
             ctes,

@@ -15,6 +15,7 @@ use crate::convert_error;
 use crate::dialects::Dialect;
 use crate::parse::{deny_policy_table, may_have_subquery};
 use crate::tables::PinnedPolicy;
+use crate::types::CharType;
 
 impl<'a> Binder<'a> {
     /// A policy sees the default settings, so that its user cannot change its meaning.
@@ -55,6 +56,9 @@ impl<'a> Binder<'a> {
                 return Err(wrap_error(ErrorKind::UndefinedColumn, message));
             }
             for index in indexes {
+                let char_type = values[index].get_char_type();
+                let char_type = char_type.map(|it| CharType { is_trimmed: false, ..it });
+                values[index] = values[index].clone().with_char_type(char_type);
                 let (value, target) = (mask.value.clone(), values[index].get_type());
                 values[index].expr = match value.get_type() == target {
                     true => value.expr,

@@ -176,11 +176,17 @@ impl Binder<'_> {
         let Ok(width @ 1..) = rows.iter().map(Vec::len).all_equal_value() else {
             return Err(wrap_error(ErrorKind::Syntax, "VALUES lists must all be the same length"));
         };
+        let syntax = &values.rows;
         let mut values = vec![Vec::with_capacity(width); rows.len()];
         let mut rows = rows.into_iter().map(Vec::into_iter).collect_vec();
         let (mut fields, mut columns) = (Vec::new(), Vec::new());
         for position in 1..=width {
             let mut cells = rows.iter_mut().filter_map(Iterator::next).collect_vec();
+            let mut rules = syntax.iter().zip(&cells).map(|(row, cell)| {
+                let rule = self.find_column_rule(row.content.get(position - 1)?, cell)?;
+                Some((rule, cell.get_type()))
+            });
+            let rule = rules.all_equal_value().ok().flatten().map(|it| it.0);
             if let Some(target) = targets.get(position - 1) {
                 cells = self.typer.convert_written_cells(cells, target)?;
             }
@@ -194,7 +200,8 @@ impl Binder<'_> {
             let name = format!("column{position}");
             fields.push(Field::new(&name, sql_type.data_type.clone(), is_nullable));
             let sql_name = if self.typer.dialect == Dialect::Trino { "" } else { &name };
-            columns.push(OutputColumn::new(sql_name, Bound { expr: ident(&name), sql_type }));
+            let column = OutputColumn::new(sql_name, Bound { expr: ident(&name), sql_type });
+            columns.push(OutputColumn { rule, ..column });
         }
         let schema = Arc::new(DFSchema::from_unqualified_fields(fields.into(), HashMap::new())?);
         Ok(BoundQuery { plan: LogicalPlan::Values(Values { schema, values }), columns })

@@ -22,7 +22,9 @@ use super::{Binder, BoundQuery, create_invalid_error};
 use crate::dialects::Dialect;
 use crate::optimize::plans::{any_operator, rename_columns as project_as};
 use crate::types::keys::get_equality_key;
-use crate::types::{Bound, FIELD_ID_KEY, Kind, NUMERIC, SqlType, create_unsupported_error};
+use crate::types::{
+    Bound, CharType, FIELD_ID_KEY, Kind, NUMERIC, SqlType, create_unsupported_error,
+};
 
 impl Binder<'_> {
     pub(super) fn bind_recursive_query(
@@ -66,7 +68,10 @@ impl Binder<'_> {
         let mut first = self.bind_body(first, Consumer::Query)?;
         rename_columns(&mut first.columns, alias)?;
         let values = first.list_values().into_iter().map(|value| {
-            let sql_type = choose_column_type(&value.sql_type, self.typer.dialect);
+            // `UNION` compares the bytes of its rows.
+            let char_type = value.get_char_type().map(|it| CharType { is_trimmed: true, ..it });
+            let sql_type =
+                choose_column_type(&value.sql_type, self.typer.dialect).with_char_type(char_type);
             let value = self.convert_recursive_column(value, &sql_type, is_distinct)?;
             if is_distinct && sql_type.kind != Kind::Numeric && get_equality_key(&value)?.is_some()
             {
@@ -76,7 +81,7 @@ impl Binder<'_> {
             Ok(value)
         });
         let values = values.collect::<Result<_>>()?;
-        let first = self.project_query(first, values)?;
+        let mut first = self.project_query(first, values)?;
 
         let name = self.namespace.create_qualifier(&self.ctes[cte_index].name);
         let fields = first.plan.schema().fields().iter();
@@ -91,6 +96,7 @@ impl Binder<'_> {
         check_column_counts(&first, &second, "UNION")?;
         check_column_pairs(&first.columns, &second.columns)?;
         check_recursive_term(&second.plan, &scan)?;
+        first.columns.iter_mut().zip(&second.columns).for_each(|it| it.0.merge_rule(it.1));
         let exprs = first.columns.iter().zip(second.list_values()).map(|(column, value)| {
             let (expected, actual) = (&column.value.sql_type, &value.sql_type);
             let common = self.typer.find_column_type(&[&column.value, &value], "UNION")?;

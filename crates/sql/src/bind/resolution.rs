@@ -232,7 +232,6 @@ impl Binder<'_> {
         }
         let mut names = item.columns.iter().map(|it| it.name.clone()).collect_vec();
         make_names_unique(&mut names);
-        item.columns.iter().try_for_each(|it| it.value.refuse_padding())?;
         let fields = names.into_iter().zip(item.columns.into_iter().map(|it| it.value));
         let mut row = item.row.map_or_else(|| self.typer.create_row(fields.collect()), Ok)?;
         if item.is_padded && row.expr.try_as_col().is_none() {

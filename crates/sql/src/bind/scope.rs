@@ -13,6 +13,7 @@ use shoal_functions::field_names::get_field_name;
 use super::Binder;
 use super::columns::ColumnNamer;
 use super::views::origins::ColumnOrigin;
+use crate::ColumnRule;
 use crate::optimize::plans::{any_expression, any_node, any_operator, get_subquery};
 use crate::types::{Bound, has_no_names};
 
@@ -23,11 +24,20 @@ pub(crate) struct OutputColumn {
     pub(crate) value: Bound,
     /// Identifies the table's column that only wildcards have passed on as this one.
     pub(crate) origin: Option<ColumnOrigin>,
+    /// The rule that a new table gives this column.
+    pub(crate) rule: Option<ColumnRule>,
 }
 
 impl OutputColumn {
     pub(crate) fn new(name: impl Into<String>, value: Bound) -> Self {
-        Self { name: name.into(), value, origin: None }
+        Self { name: name.into(), value, origin: None, rule: None }
+    }
+
+    /// Keeps the rule only if `other`, which supplies further rows of the column, has the same type.
+    pub(super) fn merge_rule(&mut self, other: &Self) {
+        if self.rule != other.rule || self.value.get_type() != other.value.get_type() {
+            self.rule = Some(ColumnRule::FixedScale(false));
+        }
     }
 
     /// Returns a column for each field, or `None` unless `row` is a row or a struct.

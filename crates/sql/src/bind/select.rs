@@ -10,6 +10,7 @@ use datafusion::sql::sqlparser::ast::{
 use shoal_core::ErrorKind;
 use shoal_functions::error::wrap_error;
 
+use super::expression::skip_parentheses;
 use super::grouping_sets::{GroupBy, has_grouping_sets};
 use super::keys::{Targets, remove_spellings};
 use super::ordering::{Ordering, SortedQuery};
@@ -19,11 +20,12 @@ use super::scope::Clause;
 use super::trino::expand_unnested_row;
 use super::views::origins::check_column_set;
 use super::{Binder, OutputColumn, create_invalid_error};
+use crate::ColumnRule;
 use crate::dialects::Dialect;
 use crate::optimize::plans::add_filter;
 use crate::parse::{get_expanded_row, get_item_name};
-use crate::types::create_unsupported_error;
 use crate::types::trino::TrinoType;
+use crate::types::{Bound, create_unsupported_error};
 
 /// The clauses after `WHERE`. Their expressions read the `FROM` items and the scope's pending calls.
 struct BoundClauses {
@@ -88,7 +90,7 @@ impl Binder<'_> {
                     let is_named = self.typer.dialect != Dialect::Trino
                         || matches!(item, SelectItem::ExprWithAlias { .. });
                     let name = get_item_name(item).filter(|_| is_named).unwrap_or_default();
-                    vec![OutputColumn::new(name, self.bind_expr(expr)?)]
+                    vec![self.bind_select_item(name, expr)?]
                 }
                 SelectItem::Wildcard(_) if select.from.is_empty() => {
                     return Err(wrap_error(ErrorKind::Syntax, "SELECT * needs a FROM clause"));
@@ -106,6 +108,42 @@ impl Binder<'_> {
             self.get_scope_mut().outputs.extend(columns);
         }
         Ok(self.get_scope().outputs.clone())
+    }
+
+    fn bind_select_item(&mut self, name: String, expr: &ast::Expr) -> Result<OutputColumn> {
+        let (value, rule) = match skip_parentheses(expr) {
+            ast::Expr::Subquery(query) if self.typer.dialect == Dialect::Postgres => {
+                let column = self.bind_scalar_subquery(query)?;
+                (column.value, column.rule)
+            }
+            _ => {
+                let value = self.bind_expr(expr)?;
+                let rule = self.find_column_rule(expr, &value);
+                (value, rule)
+            }
+        };
+        Ok(OutputColumn { rule, ..OutputColumn::new(name, value) })
+    }
+
+    /// Returns the rule of the column that `expr` computes as `value`. Only a cast declares one, and only
+    /// a reference passes it on.
+    pub(super) fn find_column_rule(&self, expr: &ast::Expr, value: &Bound) -> Option<ColumnRule> {
+        match skip_parentheses(expr) {
+            _ if self.typer.dialect != Dialect::Postgres => None,
+            ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_) => {
+                let mut columns = self.get_scope().items.iter().flat_map(|it| &it.columns);
+                columns.find(|it| it.value.expr == value.expr)?.rule
+            }
+            ast::Expr::Cast { expr, data_type, .. } => {
+                let is_null =
+                    matches!(&**expr, ast::Expr::Value(it) if it.value == ast::Value::Null);
+                Some(ColumnRule::from_cast(data_type, is_null))
+            }
+            ast::Expr::TypedString(literal) => {
+                Some(ColumnRule::from_cast(&literal.data_type, false))
+            }
+            _ => Some(ColumnRule::FixedScale(false)),
+        }
     }
 
     /// Returns the columns of `(<row>).*`.

@@ -49,10 +49,11 @@ impl Binder<'_> {
     /// Converts each pair of columns to their common type.
     fn unify_operands(
         &self,
-        [left, right]: [BoundQuery; 2],
+        [mut left, right]: [BoundQuery; 2],
         operator: &str,
     ) -> Result<[BoundQuery; 2]> {
         check_column_counts(&left, &right, operator)?;
+        left.columns.iter_mut().zip(&right.columns).for_each(|it| it.0.merge_rule(it.1));
         let (mut left_values, mut right_values) = (Vec::new(), Vec::new());
         for (left, right) in left.list_values().into_iter().zip(right.list_values()) {
             let sql_type = self.typer.find_column_type(&[&left, &right], operator)?;

@@ -1,21 +1,25 @@
 //! The `FROM` items that have a name: `WITH` queries, tables and views.
 
-use arrow::datatypes::{DataType, Field};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field};
 use datafusion::common::{Result, ScalarValue, TableReference};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::TableAlias;
 use itertools::Itertools;
 use shoal_core::{ErrorKind, TableVersion};
+use shoal_functions::decimals::get_arrow_scale;
 use shoal_functions::error::wrap_error;
 use shoal_functions::trino::types::{TYPE_KEY, TrinoType};
 
 use super::from::{BoundRelation, rename_columns};
 use super::{Binder, BoundQuery, OutputColumn};
+use crate::ColumnRule;
 use crate::dialects::Dialect;
 use crate::parse::fold_identifier;
 use crate::parse::{SAVED_RESULT_NAMESPACE, TableMention, VersionClause};
-use crate::types::{Bound, Kind, SqlType, create_timestamptz_type, raise_deferred_errors};
+use crate::types::{
+    Bound, Kind, NUMERIC, SqlType, create_list_type, create_timestamptz_type, raise_deferred_errors,
+};
 
 impl Binder<'_> {
     pub(super) fn bind_named_relation(
@@ -81,21 +85,34 @@ impl Binder<'_> {
         let plan = LogicalPlanBuilder::scan(scan_name, provider_as_source(table.clone()), None)?;
         let columns = plan.schema().iter().map(|column @ (_, field)| {
             let value = Bound { expr: Expr::from(column), sql_type: SqlType::from_field(field) };
-            OutputColumn::new(field.name(), value)
+            let is_fixed = value.get_kind() == Kind::Decimal;
+            let rule = ColumnRule::from_field(field);
+            let rule = rule.or(is_fixed.then_some(ColumnRule::FixedScale(true)));
+            OutputColumn { rule, ..OutputColumn::new(field.name(), value) }
         });
         let query = BoundQuery { columns: columns.collect(), plan: plan.build()? };
         if self.typer.dialect != Dialect::Trino {
             return Ok(query);
         }
-        let schema = table.schema();
+        let (schema, is_saved_result) = (table.schema(), name.namespace == SAVED_RESULT_NAMESPACE);
         let values = query.list_values().into_iter().zip(schema.fields());
-        let values = values.map(|(value, field)| self.convert_stored_interval(value, field));
+        let values =
+            values.map(|(value, field)| self.convert_stored_value(value, field, is_saved_result));
         self.project_query(query, values.try_collect()?)
     }
 
-    /// No type of Trino holds both the months and the days of PostgreSQL's interval, so that is text.
-    fn convert_stored_interval(&self, value: Bound, field: &Field) -> Result<Bound> {
+    /// No type of Trino holds both the months and the days of PostgreSQL's interval, so that is text. A
+    /// temporary table's `numeric` is the decimal that an Iceberg table would store.
+    fn convert_stored_value(
+        &self,
+        value: Bound,
+        field: &Field,
+        is_saved_result: bool,
+    ) -> Result<Bound> {
         match field.data_type() {
+            _ if let Some(target) = find_decimal_type(field).filter(|_| !is_saved_result) => {
+                self.typer.bind_cast(value, &SqlType::new(target))
+            }
             DataType::Interval(_) if field.metadata().contains_key(TYPE_KEY) => {
                 Ok(value.with_trino_type(TrinoType::from_field(field)))
             }
@@ -132,5 +149,14 @@ impl Binder<'_> {
                 "the operand of AS OF must be a constant that is not NULL",
             )),
         }
+    }
+}
+
+/// Returns the type with a fixed scale for a `numeric` that has a scale for each value, or an array of those.
+fn find_decimal_type(field: &Field) -> Option<DataType> {
+    match field.data_type() {
+        &NUMERIC => Some(DataType::Decimal128(DECIMAL128_MAX_PRECISION, get_arrow_scale(field))),
+        DataType::List(element) => find_decimal_type(element).map(create_list_type),
+        _ => None,
     }
 }

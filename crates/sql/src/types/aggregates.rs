@@ -220,11 +220,12 @@ impl Typer {
                 .apply(function, arguments.map(|it| self.resolve_unknown(it)).try_collect()?);
         }
         if let [key, value] = &call.arguments[..] {
-            let pair =
-                vec![self.resolve_unknown(key.clone())?, self.resolve_unknown(value.clone())?];
-            call.arguments = vec![self.bind_row(pair)?];
+            let convert = |it: &Bound| self.resolve_unknown(self.pad_char(it.clone())?);
+            call.arguments = vec![self.bind_row(vec![convert(key)?, convert(value)?])?];
         }
-        let values = self.bind_array_agg(call)?;
+        let (call, char_type) =
+            self.prepare_char_selection(AggregateCall { name: "array_agg", ..call })?;
+        let values = self.pad_char(self.bind_array_agg(call)?.with_char_type(char_type))?;
         let kernel =
             if types.len() == 1 { builders::AGGREGATE } else { builders::AGGREGATE_OBJECT };
         let (kernel, value_type) = match name {

@@ -30,10 +30,12 @@ impl Typer {
             return call_function("make_array", elements);
         }
         let (elements, sql_type) = self.unify(elements, "an array")?;
-        call_function(
-            "make_array",
-            elements.into_iter().map(|expr| Bound { expr, sql_type: sql_type.clone() }).collect(),
-        )
+        let elements = elements.into_iter().map(|expr| Bound { expr, sql_type: sql_type.clone() });
+        let array = call_function("make_array", elements.collect())?;
+        Ok(match sql_type.modifier {
+            Modifier::Char(_) | Modifier::Varchar => array.with_modifier(sql_type.modifier),
+            _ => array,
+        })
     }
 
     pub(crate) fn create_empty_array(&self, element_type: &SqlType) -> Bound {
@@ -98,6 +100,9 @@ impl Typer {
         values: &mut [&mut Bound],
         array_flags: &[bool],
     ) -> Result<()> {
+        for value in values.iter_mut() {
+            **value = value.clone().trim_char()?;
+        }
         let get_element = |value: &Bound, is_array: bool| match value.sql_type.get_element_type() {
             Some(sql_type)
                 if is_array && sql_type.kind == Kind::Text && self.converts_implicitly(value) =>
@@ -233,7 +238,11 @@ impl Typer {
     pub(crate) fn bind_subscript(&self, collection: Bound, key: Bound) -> Result<Bound> {
         match collection.get_kind() {
             Kind::Array => {
-                call_function("array_element", vec![collection, self.clamp_index(key, 0)?])
+                let char_type =
+                    collection.sql_type.get_element_type().and_then(|it| it.get_char_type());
+                let element =
+                    call_function("array_element", vec![collection, self.clamp_index(key, 0)?])?;
+                Ok(element.with_char_type(char_type))
             }
             Kind::Row | Kind::Struct if let Some(name) = self.get_literal_text(&key) => {
                 self.bind_field(collection, name)
@@ -263,7 +272,10 @@ impl Typer {
     ) -> Result<Bound> {
         let start = self.clamp_index(start.unwrap_or(Bound::from_value(1.into())), 1)?;
         let stop = self.clamp_index(stop.unwrap_or(Bound::from_value(i32::MAX.into())), 0)?;
-        self.bind_flat_function("array_slice", vec![array, start, stop])
+        let char_type = array.get_char_type();
+        Ok(self
+            .bind_flat_function("array_slice", vec![array, start, stop])?
+            .with_char_type(char_type))
     }
 
     /// DataFusion counts a negative subscript from the end. In PostgreSQL it is out of bounds.
@@ -403,6 +415,17 @@ pub(crate) fn map_elements(
             "a cast of {} to {}[]",
             array.sql_type, converted.sql_type
         ))),
+    }
+}
+
+/// Applies `convert` to `value`, or to the innermost elements of an array.
+pub(super) fn map_scalars(
+    value: Bound,
+    convert: &impl Fn(Bound) -> Result<Bound>,
+) -> Result<Bound> {
+    match value.sql_type.get_element_type() {
+        Some(_) => map_elements(value, |element| map_scalars(element, convert)),
+        None => convert(value),
     }
 }
 

@@ -9,6 +9,7 @@ use itertools::Itertools;
 use shoal_core::ErrorKind;
 use shoal_functions::characters;
 use shoal_functions::error::wrap_error;
+use shoal_functions::trino::types::TYPE_KEY;
 
 use super::arrays::map_elements;
 use super::common_type::contains_type;
@@ -50,6 +51,7 @@ impl Typer {
     }
 
     pub(super) fn convert_for_column(&self, value: Bound, column: &Field) -> Result<Bound> {
+        let value = value.trim_char()?;
         match self.dialect {
             Dialect::Postgres | Dialect::Spark => self.apply_assignment_cast(value, column),
             Dialect::Trino => self.apply_trino_cast(value, column),
@@ -93,7 +95,13 @@ impl Typer {
         }
         // No table of Trino has a column for these.
         let is_foreign = |it: &DataType| matches!(it, &JSON | &NUMERIC);
-        if value.is_unknown()
+        // A column of PostgreSQL's intervals is read as text.
+        let is_interval_text = value.get_kind() == Kind::Text
+            && matches!(target_type, DataType::Interval(_))
+            && !column.metadata().contains_key(TYPE_KEY);
+        if is_interval_text {
+            return self.bind_cast(value, &SqlType::INTERVAL);
+        } else if value.is_unknown()
             || [source_type, target_type].iter().any(|it| contains_type(it, &is_foreign))
         {
             return self.apply_assignment_cast(value, column);
@@ -126,9 +134,10 @@ fn apply_rule(value: Bound, rule: ColumnRule, column_name: &str) -> Result<Bound
             let arguments = [value.expr, lit(length.to_string()), lit(column_name)];
             call_kernel(characters::CHECK_LENGTH, arguments, &TEXT)
         }
-        ColumnRule::UnconstrainedNumeric | ColumnRule::FixedScale(_) | ColumnRule::Jsonb => {
-            Ok(value)
-        }
+        ColumnRule::UnconstrainedNumeric
+        | ColumnRule::FixedScale(_)
+        | ColumnRule::Jsonb
+        | ColumnRule::Varchar => Ok(value),
     }
 }
 

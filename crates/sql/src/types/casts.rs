@@ -31,6 +31,7 @@ impl Typer {
     /// Converts `value` to exactly `target`, as a cast does. A literal stays a literal where it can.
     pub(crate) fn convert(&self, value: Bound, target: &DataType) -> Result<Expr> {
         use Kind::*;
+        let value = value.trim_char()?;
         if value.get_type() == target {
             return Ok(value.expr);
         }
@@ -182,7 +183,7 @@ impl Typer {
     pub(super) fn convert_to_output_text(&self, value: Bound) -> Result<Bound> {
         match value.get_kind() {
             Kind::Boolean => call_kernel(text::FORMAT, [value.expr, lit("UTC")], &TEXT),
-            _ => self.convert_to_text(value),
+            _ => self.convert_to_text(self.pad_char(value)?),
         }
     }
 }

@@ -13,8 +13,8 @@ use shoal_functions::error::wrap_error;
 use super::numeric::{declare_arrow_scale, widen_numeric};
 use super::rows::remove_field_names;
 use super::{
-    Bound, JSONB, Kind, Modifier, SqlType, TEXT, Typer, UUID, call_function, create_list_type,
-    create_unsupported_error, has_no_names, is_constant,
+    Bound, CharType, JSONB, Kind, Modifier, SqlType, TEXT, Typer, UUID, create_list_type,
+    has_no_names, is_constant,
 };
 use crate::dialects::Dialect;
 
@@ -32,8 +32,8 @@ pub(super) enum Purpose {
 impl Typer {
     /// Returns the type of a value that is one of `values`. `context` names the construct in errors.
     pub(crate) fn find_common_type(&self, values: &[&Bound], context: &str) -> Result<SqlType> {
-        values.iter().try_for_each(|value| value.refuse_padding())?;
-        self.unify_types(values.iter().copied(), Purpose::Selection, context)
+        let common = self.unify_types(values.iter().copied(), Purpose::Selection, context)?;
+        Ok(common.with_char_type(CharType::find_common(values)))
     }
 
     /// The result is text if all `values` are untyped.
@@ -70,7 +70,7 @@ impl Typer {
             }
         }
         Ok(match typed.iter().map(|it| it.sql_type.modifier).all_equal_value() {
-            Ok(modifier @ (Modifier::PartitionValue | Modifier::TrinoJson)) => {
+            Ok(modifier @ (Modifier::PartitionValue | Modifier::TrinoJson | Modifier::Varchar)) => {
                 common.with_modifier(modifier)
             }
             _ => common,
@@ -135,20 +135,27 @@ impl Typer {
     pub(crate) fn unify(&self, values: Vec<Bound>, context: &str) -> Result<(Vec<Expr>, SqlType)> {
         let common = self.find_common_type(&values.iter().collect_vec(), context)?;
         Ok((
-            values.into_iter().map(|it| self.convert(it, &common.data_type)).try_collect()?,
+            values.into_iter().map(|it| self.convert_to_common(it, &common)).try_collect()?,
             common,
         ))
+    }
+
+    /// Converts `value` to the result of [`Self::find_common_type`].
+    pub(super) fn convert_to_common(&self, mut value: Bound, common: &SqlType) -> Result<Expr> {
+        if let Some(char_type) = common.get_char_type() {
+            value = self.convert_to_char(value, char_type)?;
+        }
+        self.convert(value, &common.data_type)
     }
 
     /// Converts `value` to a common type. The fields of rows are matched by position.
     pub(crate) fn coerce(&self, value: Bound, target: &SqlType) -> Result<Bound> {
         let value = remove_field_names(value, &target.data_type)?;
-        Ok(Bound { expr: self.convert(value, &target.data_type)?, sql_type: target.clone() })
+        Ok(Bound { expr: self.convert_to_common(value, target)?, sql_type: target.clone() })
     }
 
     /// Makes `value` text if it is untyped.
     pub(crate) fn resolve_unknown(&self, value: Bound) -> Result<Bound> {
-        value.refuse_padding()?;
         match value.sql_type.modifier {
             // Trino and Spark have columns of an unknown type.
             _ if value.get_type().is_null() && self.dialect != Dialect::Postgres => Ok(value),
@@ -174,9 +181,7 @@ impl Typer {
     }
 
     fn convert_for_clients(&self, value: Bound) -> Result<Bound> {
-        if let Modifier::Padded(length) = value.sql_type.modifier {
-            return call_function("rpad", vec![value, Bound::from_value((length as i64).into())]);
-        }
+        let value = self.pad_char(value)?;
         let metadata = [("ARROW:extension:name".to_owned(), "arrow.uuid".to_owned())];
         let uuid_field = Arc::new(Field::new_list_field(UUID, true).with_metadata(metadata));
         match (value.get_kind(), value.sql_type.get_element_type().map(|it| it.kind)) {
@@ -195,18 +200,6 @@ impl Typer {
                 Err(wrap_error(ErrorKind::Unsupported, message))
             }
             _ => self.resolve_unknown(value),
-        }
-    }
-}
-
-impl Bound {
-    /// Fails for `char(n)`, whose value here lacks its padding.
-    pub(crate) fn refuse_padding(&self) -> Result<()> {
-        match self.sql_type.modifier {
-            Modifier::Padded(_) => {
-                Err(create_unsupported_error("char(n) where its padding could matter"))
-            }
-            _ => Ok(()),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Comparisons. Where a column meets a constant of a wider type, the constant is converted, so
 //! that the predicate can still be checked against a file's bounds.
 
+use std::slice;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, StringArray};
@@ -60,6 +61,10 @@ impl Typer {
             {
                 binary_expr(left.expr, operator, self.convert(right, &DataType::UInt64)?)
             }
+            _ if operator == Operator::Eq && left.is_untrimmed_char() => {
+                let [key, other] = self.unify_pair([left.clone(), right])?;
+                left.add_char_range(slice::from_ref(&other.expr), key.expr.eq(other.expr.clone()))
+            }
             _ => {
                 let [left, right] = self.unify_pair([left, right])?;
                 if !left.get_type().is_nested() || !matches!(operator, Lt | LtEq | Gt | GtEq) {
@@ -101,13 +106,7 @@ impl Typer {
         if let Some(rows) = self.unify_fields(&operands)? {
             return Ok(rows);
         }
-        // A literal or a parameter would become a `char(n)` too, and lose its trailing spaces.
-        if operands
-            .iter()
-            .any(|it| self.get_literal_text(it).is_some_and(|text| text.ends_with(' ')))
-        {
-            operands.iter().try_for_each(Bound::refuse_padding)?;
-        }
+        operands = self.trim_compared_chars(operands)?;
         for operand in operands.iter_mut().filter(|it| it.get_kind() == Kind::Json) {
             *operand = self.convert_to_text(operand.clone())?;
         }
@@ -141,9 +140,16 @@ impl Typer {
                 }
             }
         }
+        let char_value = (!is_negated && value.is_untrimmed_char()).then(|| value.clone());
         list.push(value);
         let mut list = list_exprs(self.unify_for_comparison(list)?);
-        create_in_list(list.pop().unwrap_or_default(), list, is_negated)
+        let key = list.pop().unwrap_or_default();
+        match char_value {
+            Some(value) => {
+                Ok(value.add_char_range(&list, create_in_list(key, list.clone(), false)?))
+            }
+            None => create_in_list(key, list, is_negated),
+        }
     }
 
     /// Binds `value IN (…)` with the integers or the strings in the array `json`.
@@ -159,13 +165,11 @@ impl Typer {
             Err(_) => {
                 let strings: Vec<String> = serde_json::from_str(json)
                     .map_err(|error| plan_datafusion_err!("invalid packed list: {error}"))?;
-                if strings.iter().any(|text| text.ends_with(' ')) {
-                    value.refuse_padding()?;
-                }
                 (Arc::new(StringArray::from(strings)), Vec::new())
             }
         };
         if value.get_kind() == Kind::from_type(values.data_type())
+            && value.get_char_type().is_none()
             && let Some(common) = self.find_operand_type(extremes.iter().chain([&value]))
         {
             let set = ValueSet::new(arrow::compute::cast(&values, &common)?)?;
@@ -181,9 +185,14 @@ impl Typer {
         &self,
         mut value: Bound,
         operator: Operator,
-        array: Bound,
+        mut array: Bound,
     ) -> Result<Expr> {
         match array.sql_type.get_element_type() {
+            Some(element) if element.get_char_type().is_some() => {
+                let [trimmed, _] = self.unify_pair([value, Bound::create_element(element)])?;
+                value = trimmed;
+                array = array.trim_char()?;
+            }
             Some(element) if value.is_unknown() && !element.data_type.is_nested() => {
                 value = self.convert_like(value, &element)?;
             }
@@ -210,10 +219,16 @@ impl Typer {
             _ => {}
         }
         let value = self.resolve_unknown(value)?;
-        let array = self.convert_like(array, &value.sql_type.normalize().create_array_type())?;
+        let mut array =
+            self.convert_like(array, &value.sql_type.normalize().create_array_type())?;
         let Some(element) = array.sql_type.get_element_type().map(Bound::create_element) else {
             return Err(create_signature_error("ANY or ALL", [&value, &array]));
         };
+        if value.get_char_type().is_some() {
+            array = map_elements(array, |it| {
+                Ok(self.trim_compared_chars(vec![it, value.clone()])?.remove(0))
+            })?;
+        }
         let is_untyped = element.get_kind() == Kind::Text && self.converts_implicitly(&array);
         let operands = [&value].into_iter().chain((!is_untyped).then_some(&element));
         let common = self.unify_types(operands, Purpose::Comparison, "ANY or ALL")?.data_type;

@@ -25,7 +25,11 @@ impl Typer {
         results: Vec<Bound>,
     ) -> Result<Bound> {
         let mut subject_key = None;
-        if let Some(subject) = subject {
+        if let Some(mut subject) = subject {
+            // PostgreSQL makes an untyped subject `text`, whose trailing spaces count.
+            if subject.is_unknown() && conditions.iter().any(|it| it.get_char_type().is_some()) {
+                subject = self.resolve_unknown(subject)?;
+            }
             conditions.push(subject);
             conditions = self.unify_for_comparison(conditions)?;
             for key in conditions.iter_mut().filter(|it| floats::contains_floats(it.get_type())) {
@@ -36,7 +40,14 @@ impl Typer {
             // Without a subject, DataFusion also traverses the conditions to derive the nullability.
             subject_key = Some(Box::new(lit(true)));
         }
-        let (results, sql_type) = self.unify(results, "CASE")?;
+        // PostgreSQL considers the type of `ELSE` first, which decides between `char(n)` and text.
+        let mut values = results.iter().collect_vec();
+        if values.len() > conditions.len() && values.iter().any(|it| it.get_char_type().is_some()) {
+            values.rotate_right(1);
+        }
+        let sql_type = self.find_common_type(&values, "CASE")?;
+        let results: Vec<_> =
+            results.into_iter().map(|it| self.convert_to_common(it, &sql_type)).try_collect()?;
         let mut results =
             results.into_iter().map(|it| Box::new(declare_branch_type(it, &sql_type)));
         let branches =
@@ -66,7 +77,10 @@ impl Typer {
         };
         // DataFusion's function returns the common type, and compares the bits of intervals and floats.
         let keys = self.unify_pair([value.clone(), other.clone()])?;
-        if keys[0].get_type() == value.get_type() && !has_comparison_key(value.get_type()) {
+        if keys[0].get_type() == value.get_type()
+            && !has_comparison_key(value.get_type())
+            && !value.is_untrimmed_char()
+        {
             return Ok(value.map_expr(|_| call_builtin("nullif", list_exprs(keys))));
         }
         let is_equal = self.bind_comparison(value.clone(), Operator::Eq, other)?.expr;

@@ -129,7 +129,7 @@ impl Typer {
     pub(super) fn build_json(&self, kernel: Kernel, values: Vec<Bound>) -> Result<Bound> {
         let mut arguments = vec![self.get_zone_literal()];
         for value in values {
-            arguments.push(self.resolve_unknown(value)?.expr);
+            arguments.push(self.resolve_unknown(self.pad_char(value)?)?.expr);
         }
         Ok(call_kernel(kernel, arguments, &TEXT)?.cast_to(&JSON))
     }

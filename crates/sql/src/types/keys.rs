@@ -8,6 +8,7 @@ use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use datafusion::common::Result;
 use datafusion::functions_aggregate::expr_fn::min;
 use datafusion::logical_expr::{Expr, cast};
+use shoal_functions::characters::TRIM_SPACES;
 use shoal_functions::decimals::TRIM_SCALE;
 use shoal_functions::json::binary;
 use shoal_functions::{floats, interval, nested};
@@ -25,7 +26,9 @@ pub(super) const WIDE_INTEGER: DataType = DataType::Decimal128(DECIMAL128_MAX_PR
 /// Returns the expression by which `value` is grouped, or `None` if that is `value` itself.
 pub(crate) fn get_equality_key(value: &Bound) -> Result<Option<Expr>> {
     refuse_nested_keys(value.get_type())?;
-    has_equality_key(value.get_type()).then(|| Ok(extract_key(value.clone())?.expr)).transpose()
+    (has_equality_key(value.get_type()) || value.is_untrimmed_char())
+        .then(|| Ok(extract_key(value.clone())?.expr))
+        .transpose()
 }
 
 /// Returns the expression by which `value` is sorted or partitioned.
@@ -35,8 +38,14 @@ pub(crate) fn get_sort_key(value: &Bound) -> Result<Expr> {
 
 /// Returns the value from which [`get_sort_key`] has derived `key`.
 pub(crate) fn get_sorted_value(key: &mut Expr) -> &mut Expr {
-    let kernels =
-        [floats::NORMALIZE, nested::SORT_KEY, interval::TO_MICROS, binary::GET_KEY, TRIM_SCALE];
+    let kernels = [
+        floats::NORMALIZE,
+        nested::SORT_KEY,
+        interval::TO_MICROS,
+        binary::GET_KEY,
+        TRIM_SCALE,
+        TRIM_SPACES,
+    ];
     match (kernels.iter().any(|kernel| kernel.is_called_by(key)), key) {
         (true, Expr::ScalarFunction(call)) => &mut call.args[0],
         (_, value) => value,
@@ -63,6 +72,7 @@ pub(super) fn has_comparison_key(data_type: &DataType) -> bool {
 
 /// Returns the operand that DataFusion's comparison operators get in place of `value`.
 pub(crate) fn extract_key(value: Bound) -> Result<Bound> {
+    let value = value.trim_char()?;
     let data_type = &value.sql_type.data_type;
     refuse_nested_keys(data_type)?;
     match value.sql_type.kind {
@@ -93,7 +103,7 @@ pub(super) fn extract_sort_key(value: Bound) -> Result<Bound> {
         return extract_bitwise_key(value);
     }
     refuse_nested_keys(value.get_type())?;
-    call_kernel(nested::SORT_KEY, [value.expr], &DataType::Binary)
+    call_kernel(nested::SORT_KEY, [value.trim_char()?.expr], &DataType::Binary)
 }
 
 /// Returns a form of `value` that Arrow orders as PostgreSQL does, and that [`decode_ordered`] inverts.

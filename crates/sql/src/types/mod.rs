@@ -11,6 +11,7 @@ mod arrays;
 mod assignments;
 mod bound;
 mod casts;
+mod chars;
 mod common_type;
 mod comparisons;
 mod conditionals;
@@ -45,6 +46,7 @@ use shoal_functions::time_zone::TimeZone;
 pub(crate) use self::aggregate_call::{AggregateCall, SortKey};
 pub(crate) use self::arrays::refuse_dimensions;
 pub(crate) use self::bound::*;
+pub(crate) use self::chars::CharType;
 pub(crate) use self::comparisons::join_tests;
 
 pub use self::function_table::Reference;

@@ -5,7 +5,7 @@ use datafusion::common::Result;
 use datafusion::logical_expr::lit;
 use shoal_functions::decimals::{CHECK_SCALE, get_arrow_scale};
 
-use super::arrays::map_elements;
+use super::arrays::map_scalars;
 use super::numeric::BIGINT_SCALE;
 use super::{Bound, NUMERIC, SqlType, Typer, call_kernel};
 use crate::ColumnRule;
@@ -57,12 +57,5 @@ impl Typer {
             }
             _ => Ok(value),
         }
-    }
-}
-
-fn map_scalars(value: Bound, convert: &impl Fn(Bound) -> Result<Bound>) -> Result<Bound> {
-    match value.sql_type.get_element_type() {
-        Some(_) => map_elements(value, |element| map_scalars(element, convert)),
-        None => convert(value),
     }
 }

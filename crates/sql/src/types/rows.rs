@@ -9,6 +9,7 @@ use shoal_functions::error::wrap_error;
 use shoal_functions::{lists, strings};
 
 use super::{Bound, Kind, ROW_FIELD_KEY, TEXT, Typer, call_function, call_kernel, has_no_names};
+use crate::ColumnRule;
 use crate::dialects::Dialect;
 
 /// Fields are compared one after the other up to this count, and by halves beyond it, which limits the
@@ -31,9 +32,18 @@ impl Typer {
 
     /// Binds `named_struct(name, value, …)`, and marks its fields to tell it from a table's struct.
     pub(super) fn bind_named_row(&self, name: &str, arguments: Vec<Bound>) -> Result<Bound> {
-        let row = call_function(name, arguments)?;
+        let values = arguments.iter().skip(1).step_by(2);
+        let char_types = values.map(Bound::get_char_type).collect_vec();
+        let row =
+            call_function(name, arguments.into_iter().map(|it| self.pad_char(it)).try_collect()?)?;
         let DataType::Struct(fields) = row.get_type() else { return Ok(row) };
-        let fields = fields.iter().map(|it| Field::clone(it).with_metadata([(ROW_FIELD_KEY, "")]));
+        let fields = fields.iter().zip(char_types).map(|(field, char_type)| {
+            let field = Field::clone(field).with_metadata([(ROW_FIELD_KEY, "")]);
+            match char_type {
+                Some(it) => ColumnRule::CharLength(it.length.unwrap_or_default()).attach_to(field),
+                None => field,
+            }
+        });
         let target = DataType::Struct(fields.collect());
         Ok(row.cast_to(&target))
     }

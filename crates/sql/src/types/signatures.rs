@@ -154,7 +154,8 @@ impl Typer {
             type_name if let Some(target) = find_concrete_type(type_name) => {
                 self.convert_operand(value, target.data_type)
             }
-            _ => value.refuse_padding().map(|()| value.normalize()),
+            "array" if name == "array_to_string" => Ok(self.pad_char(value)?.normalize()),
+            _ => value.normalize().normalize_char(),
         };
         let mut arguments: Vec<_> =
             arguments.into_iter().zip(parameters).map(convert).try_collect()?;

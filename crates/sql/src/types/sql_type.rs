@@ -13,7 +13,9 @@ pub(crate) use shoal_functions::json::binary::JSONB;
 use shoal_functions::decimals::{ARROW_SCALE_KEY, get_arrow_scale};
 use shoal_functions::trino::types::TrinoType;
 
+use super::CharType;
 use super::numeric::{DigitLimits, NUMERIC};
+use crate::ColumnRule;
 
 pub(crate) const TEXT: DataType = DataType::Utf8View;
 pub(crate) const JSON: DataType = DataType::LargeUtf8;
@@ -120,8 +122,10 @@ impl Kind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Modifier {
     None,
-    /// `char(n)`. The value is stored without its padding.
-    Padded(u64),
+    /// `char(n)`, or an array of it.
+    Char(CharType),
+    /// `varchar`, which differs from `text` only in a comparison with `char(n)`.
+    Varchar,
     /// Text from the path of a Parquet directory. The values decide the type of such a column, so it
     /// converts implicitly: a new `month=01` must not make `month = 12` an error.
     PartitionValue,
@@ -176,6 +180,12 @@ impl SqlType {
                 let limits = DigitLimits::from_arrow_scale(get_arrow_scale(field) as u8);
                 sql_type.with_modifier(Modifier::DigitLimits(limits))
             }
+            (Kind::Text, _) if let Some(char_type) = CharType::from_field(field) => {
+                sql_type.with_modifier(Modifier::Char(char_type))
+            }
+            (Kind::Text, _) if ColumnRule::from_field(field) == Some(ColumnRule::Varchar) => {
+                sql_type.with_modifier(Modifier::Varchar)
+            }
             _ => sql_type,
         }
     }
@@ -187,7 +197,12 @@ impl SqlType {
     /// Returns `None` unless this is an array.
     pub(crate) fn get_element_type(&self) -> Option<Self> {
         match &self.data_type {
-            DataType::List(field) => Some(self.get_part_type(0, field)),
+            DataType::List(field) => Some(match self.modifier {
+                Modifier::Char(_) | Modifier::Varchar => {
+                    self.get_part_type(0, field).with_modifier(self.modifier)
+                }
+                _ => self.get_part_type(0, field),
+            }),
             _ => None,
         }
     }
@@ -208,7 +223,7 @@ impl SqlType {
     }
 
     pub(crate) fn create_array_type(&self) -> Self {
-        Self::new(create_list_type(self.data_type.clone()))
+        Self::new(create_list_type(self.data_type.clone())).with_char_type(self.get_char_type())
     }
 
     /// Replaces an Arrow type that only DataFusion's functions or a table's columns have.

@@ -74,7 +74,10 @@ impl Typer {
                 &DataType::Int32,
             ),
             _ => Ok(Bound::new(
-                call_builtin(name, vec![self.expect_text("function octet_length", value)?]),
+                call_builtin(
+                    name,
+                    vec![self.expect_text("function octet_length", self.pad_char(value)?)?],
+                ),
                 DataType::Int32,
             )),
         }
@@ -119,7 +122,7 @@ impl Typer {
 
     /// Binds `text <operator> pattern` for `~~` (`LIKE`), `~`, and their variants with `!` and `*`.
     pub(crate) fn bind_match(&self, operator: &str, [text, pattern]: [Bound; 2]) -> Result<Bound> {
-        text.refuse_padding()?;
+        let text = self.pad_char(text)?;
         let [text, pattern] = [text, pattern].map(|operand| match operand.get_kind() {
             Kind::Bytea if operator.ends_with("~~") => operand.cast_to(&DataType::Utf8),
             _ => operand,
@@ -170,7 +173,7 @@ impl Typer {
         patterns: Bound,
     ) -> Result<Expr> {
         let is_like = operator.contains("~~");
-        let text = self.resolve_unknown(text)?;
+        let text = self.resolve_unknown(self.pad_char(text)?)?;
         let patterns = self.convert_operand(patterns, create_list_type(TEXT))?;
         if patterns.expr.as_literal().is_some_and(ScalarValue::is_null) {
             return Ok(lit(ScalarValue::Boolean(None)));

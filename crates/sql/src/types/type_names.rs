@@ -11,10 +11,11 @@ use shoal_functions::{bits, characters, datetime, interval};
 use super::arrays::map_elements;
 use super::numeric::NUMERIC;
 use super::{
-    Bound, INTERVAL, JSON, JSONB, Kind, Modifier, SqlType, TEXT, TIME, TIMESTAMP, Typer, UUID,
-    call_function, call_kernel, create_list_type, create_timestamptz_type,
+    Bound, CharType, INTERVAL, JSON, JSONB, Kind, Modifier, SqlType, TEXT, TIME, TIMESTAMP, Typer,
+    UUID, call_function, call_kernel, create_list_type, create_timestamptz_type,
     create_unsupported_error,
 };
+use crate::ColumnRule;
 
 const MAX_NAME_BYTES: u64 = 63;
 const MAX_NUMERIC_PRECISION: u64 = 1000;
@@ -29,7 +30,7 @@ impl Typer {
         name: &ast::DataType,
         is_try: bool,
     ) -> Result<Bound> {
-        let target = SqlType::new(self.resolve_type_name(name)?);
+        let (value, target) = (value.trim_char()?, SqlType::new(self.resolve_type_name(name)?));
         let is_exact = value.get_kind() == Kind::Integer || value.get_kind().is_numeric();
         let value = match target.data_type {
             NUMERIC if is_exact => self.convert_to_decimal(value)?,
@@ -44,7 +45,11 @@ impl Typer {
                 self.defer_cast_error(value, &target.data_type, |it| self.bind_cast(it, &target))?
             }
         };
-        self.apply_length(value.with_modifier(Modifier::None), name)
+        let value = self.apply_length(value.with_modifier(Modifier::None), name)?;
+        Ok(match ColumnRule::from_type_name(name) {
+            Some(ColumnRule::Varchar) => value.with_modifier(Modifier::Varchar),
+            _ => value,
+        })
     }
 
     /// Binds `value::bit(length)::name`, the only use of a bit string that needs no type of its own.
@@ -84,7 +89,10 @@ impl Typer {
         match name {
             _ if let Some(name) = get_element_name(name) => map_elements(value, |element| {
                 let element = self.apply_length(element, name)?;
-                element.refuse_padding().map(|()| element)
+                match element.get_char_type() {
+                    Some(_) => Err(create_unsupported_error("an array of char(n)")),
+                    None => Ok(element),
+                }
             }),
             Name::Varchar(length) | Name::CharVarying(length) | Name::CharacterVarying(length)
                 if let Some(length) = get_length(length) =>
@@ -95,11 +103,9 @@ impl Typer {
                 let length = get_length(length).unwrap_or(1);
                 let text =
                     call_function("rtrim", vec![truncate(characters::TRUNCATE, value, length)?])?;
-                Ok(if self.is_in_catalog_query {
-                    text
-                } else {
-                    text.with_modifier(Modifier::Padded(length))
-                })
+                let char_type =
+                    CharType { length: Some(length), is_trimmed: true, is_foreign: false };
+                Ok(text.with_char_type(Some(char_type).filter(|_| !self.is_in_catalog_query)))
             }
             &(Name::Interval { precision: Some(precision @ ..MAX_TIME_PRECISION), .. }
             | Name::Time(Some(precision @ ..MAX_TIME_PRECISION), _)

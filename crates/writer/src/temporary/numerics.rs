@@ -25,10 +25,9 @@ const FIXED_SCALE_KEY: &str = "shoal.fixed_scale";
 
 /// Returns `source`, the columns of the query of `write`, without the scales that the query has computed.
 pub fn remove_computed_scales(source: SchemaRef, write: &Write) -> SchemaRef {
-    let WriteAction::CreateTable { definition, .. } = &write.action else { return source };
-    let fields = source.fields().iter().enumerate().map(|(index, field)| {
-        let is_fixed =
-            has_fixed_scale(field, definition.column_rules.get(index).copied().flatten());
+    let WriteAction::CreateTable { .. } = &write.action else { return source };
+    let fields = source.fields().iter().map(|field| {
+        let is_fixed = has_fixed_scale(field);
         let mut field = field.as_ref().clone();
         if let Some(data_type) = find_unscaled_type(field.data_type()).filter(|_| !is_fixed) {
             if let &DataType::Decimal128(_, scale) = field.data_type() {
@@ -41,10 +40,10 @@ pub fn remove_computed_scales(source: SchemaRef, write: &Write) -> SchemaRef {
     Arc::new(Schema::new(Vec::from_iter(fields)))
 }
 
-/// Returns whether PostgreSQL fixes the scale of `field`, a column of a new table's query with `rule`.
-pub(crate) fn has_fixed_scale(field: &Field, rule: Option<ColumnRule>) -> bool {
+/// Returns whether PostgreSQL fixes the scale of `field`, a column of a new table's query.
+pub(crate) fn has_fixed_scale(field: &Field) -> bool {
     let has_key = |key| field.metadata().contains_key(key);
-    match rule {
+    match ColumnRule::from_field(field) {
         Some(ColumnRule::FixedScale(is_fixed)) => is_fixed,
         // In Trino's dialect, every decimal has a scale.
         _ => [PARQUET_FIELD_ID_META_KEY, FIXED_SCALE_KEY, TYPE_KEY].into_iter().any(has_key),

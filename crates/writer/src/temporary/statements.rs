@@ -11,7 +11,7 @@ use shoal_functions::decimals::ARROW_SCALE_KEY;
 use shoal_ledger::Ledger;
 use shoal_planner::{PlanRef, WriteOperator, WritePhase};
 use shoal_sql::{
-    Dialect, STAGED_TABLE, Session, TRINO_TYPE_KEY, TemporaryContents, TemporaryObject,
+    ColumnRule, Dialect, STAGED_TABLE, Session, TRINO_TYPE_KEY, TemporaryContents, TemporaryObject,
     TemporaryObjects, TemporaryView, UPLOAD_TABLE, Write, WriteAction,
 };
 
@@ -31,12 +31,11 @@ pub fn define_columns(source: &Schema, write: Option<&Write>) -> Result<SchemaRe
         let message = "the statement names more columns than its query has";
         return Err(Error::new(ErrorKind::Syntax, message));
     }
-    let (required_names, rules) = match write.map(|it| &it.action) {
-        Some(WriteAction::CreateTable { definition, .. }) => {
-            (&definition.required_columns[..], &definition.column_rules[..])
-        }
-        _ => Default::default(),
-    };
+    let definition = write.and_then(|it| match &it.action {
+        WriteAction::CreateTable { definition, .. } => Some(definition),
+        _ => None,
+    });
+    let required_names = definition.map_or(&[][..], |it| &it.required_columns);
     let (mut fields, mut used_names) = (Vec::new(), HashSet::new());
     for (index, field) in source.fields().iter().enumerate() {
         let mut name = names.get(index).unwrap_or(field.name()).clone();
@@ -57,6 +56,7 @@ pub fn define_columns(source: &Schema, write: Option<&Write>) -> Result<SchemaRe
         // A view's source may get values with a greater scale.
         let is_view = write.is_some_and(|it| matches!(it.action, WriteAction::CreateView { .. }));
         let arrow_scale = field.metadata().get(ARROW_SCALE_KEY).filter(|_| !is_view);
+        let rule = ColumnRule::from_field(field).filter(|_| definition.is_some());
         let mut field = Field::new(&name, data_type, !required_names.contains(&name));
         if let Some(interval_type) = interval_type {
             field.metadata_mut().insert(TRINO_TYPE_KEY, interval_type.as_str());
@@ -69,7 +69,7 @@ pub fn define_columns(source: &Schema, write: Option<&Write>) -> Result<SchemaRe
         }
         mark_fixed_scale(&mut field);
         // A temporary table stores a `numeric` with any scale.
-        if let Some(rule) = rules.get(index).copied().flatten().filter(|it| !it.is_numeric()) {
+        if let Some(rule) = rule.filter(|it| !it.is_numeric()) {
             field = rule.attach_to(field);
         }
         fields.push(field);

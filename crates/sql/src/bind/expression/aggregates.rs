@@ -32,7 +32,8 @@ impl Binder<'_> {
         // The other arguments only select among the values of the first.
         let has_partition_values =
             are_partition_values(call.arguments.get(..1).unwrap_or_default());
-        let result = self.typer.bind_aggregate(function, call)?;
+        let (call, char_type) = self.typer.prepare_char_selection(call)?;
+        let result = self.typer.bind_aggregate(function, call)?.with_char_type(char_type);
         Ok(inherit_modifier(self.register_calls(result)?, has_partition_values))
     }
 
@@ -46,7 +47,9 @@ impl Binder<'_> {
             return Ok(None);
         }
         let (_, call) = self.resolve_aggregate("array_agg", syntax)?;
-        self.register_calls(self.typer.bind_aggregated_element(call, position)?).map(Some)
+        let (call, char_type) = self.typer.prepare_char_selection(call)?;
+        let element = self.typer.bind_aggregated_element(call, position)?;
+        self.register_calls(element.with_char_type(char_type)).map(Some)
     }
 
     /// Replaces each aggregate or window function in `result` with the column that computes it.

@@ -115,7 +115,7 @@ impl Binder<'_> {
                 self.bind_case(operand.as_deref(), conditions, else_result.as_deref())
             }
             Syntax::Array(array) => self.bind_call_syntax("make_array", &array.elem),
-            Syntax::Subquery(query) => self.bind_scalar_subquery(query),
+            Syntax::Subquery(query) => self.bind_scalar_subquery(query).map(|it| it.value),
             _ if let Some(fields) = self.bind_row_fields(expr)? => {
                 self.bind_scalar_call("struct", fields)
             }
@@ -298,15 +298,14 @@ impl Binder<'_> {
         self.typer.bind_case(subject, conditions, results)
     }
 
-    fn bind_scalar_subquery(&mut self, query: &ast::Query) -> Result<Bound> {
+    pub(super) fn bind_scalar_subquery(&mut self, query: &ast::Query) -> Result<OutputColumn> {
         let query = self.bind_subquery(query)?;
         let [column] = &query.columns[..] else {
             return Err(wrap_error(ErrorKind::Syntax, "the subquery must return only one column"));
         };
-        Ok(Bound {
-            sql_type: column.value.sql_type.clone(),
-            expr: Expr::ScalarSubquery(query.into_subquery()),
-        })
+        let mut column = column.clone();
+        column.value.expr = Expr::ScalarSubquery(query.into_subquery());
+        Ok(column)
     }
 }
 

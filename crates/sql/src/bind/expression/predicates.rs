@@ -172,7 +172,6 @@ impl Binder<'_> {
             );
         }
         let value = self.bind_expr(value)?;
-        value.refuse_padding()?;
         let array = match subquery {
             Some(query) => self.bind_array_subquery(query)?,
             None => self.bind_expr(values)?,

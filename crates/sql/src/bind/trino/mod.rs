@@ -1,6 +1,7 @@
 //! The expressions of Trino's dialect. A construct that is not listed here is refused.
 
 mod calls;
+mod filtered_lookups;
 mod json;
 mod lambdas;
 mod subqueries;
@@ -17,6 +18,7 @@ use itertools::Itertools;
 use shoal_core::ErrorKind;
 use shoal_functions::error::wrap_error;
 
+pub(super) use self::filtered_lookups::rewrite_filtered_lookups;
 pub(super) use self::lambdas::Environment;
 pub(super) use self::lambdas::close_body;
 use super::expression::functions::count_nodes;

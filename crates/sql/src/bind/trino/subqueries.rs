@@ -54,7 +54,8 @@ impl Binder<'_> {
     /// Binds `test`, which is `value [NOT] IN (query)` in any spelling.
     ///
     /// A row or an array that holds NULL is not NULL. Trino looks it up as a whole, except where it
-    /// joins by `=`: in a conjunct of a filter, and in a correlated subquery.
+    /// joins by `=`: in a conjunct of a filter, and in a correlated subquery. The conjuncts that are not
+    /// written as such are found by [`super::rewrite_filtered_lookups`].
     pub(super) fn bind_trino_membership(
         &mut self,
         test: &Syntax,
@@ -82,6 +83,7 @@ impl Binder<'_> {
                 .map(Bound::from_condition);
         }
         let uses_equality = is_filter || is_correlated(&query.plan)?;
+        self.has_row_lookup |= !uses_equality;
         let [key, column] = self.typer.create_lookup_keys([value, column], uses_equality)?;
         let subquery = self.project_query(query, vec![column])?.into_subquery();
         let test = InSubquery::new(key.expr.into(), subquery, is_negated);

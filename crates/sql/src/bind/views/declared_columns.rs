@@ -16,7 +16,7 @@ use crate::bind::{Binder, BoundQuery, OutputColumn};
 use crate::dialects::Dialect;
 use crate::tables::views::PinnedView;
 use crate::types::trino::split_zoned;
-use crate::types::{Bound, FIELD_ID_KEY, Kind, Modifier, SqlType, check_field_names, has_no_names};
+use crate::types::{Bound, FIELD_ID_KEY, Kind, SqlType, check_field_names, has_no_names};
 
 impl Binder<'_> {
     /// `has_same_dialect` tells whether the query that reads `view` is in its dialect.
@@ -35,18 +35,15 @@ impl Binder<'_> {
             query.columns[index].check_not_dropped()?;
             let is_stored = query.plan.schema().field(index).metadata().contains_key(FIELD_ID_KEY)
                 && !is_computed_column(&query.plan, index);
-            let value = query.columns[index].value.clone();
-            let value = match value.sql_type.modifier {
-                Modifier::Padded(_)
-                    if has_same_dialect && keeps_query_type(&view.definition, &value, field) =>
-                {
-                    value
-                }
-                _ => self.typer.resolve_unknown(value)?,
-            };
+            let value = self.typer.resolve_unknown(query.columns[index].value.clone())?;
+            let rule = query.columns[index].rule;
             let value = match value {
-                value if has_same_dialect && keeps_query_type(&view.definition, &value, field) => {
-                    columns.push(OutputColumn::new(field.name(), value));
+                value
+                    if has_same_dialect && keeps_query_type(&view.definition, &value, field)
+                        || value.get_char_type().is_some()
+                            && value.get_type() == field.data_type() =>
+                {
+                    columns.push(OutputColumn { rule, ..OutputColumn::new(field.name(), value) });
                     continue;
                 }
                 // A statement in Trino's dialect computes in the zone of the view's value.

@@ -15,7 +15,6 @@ pub use self::row_changes::{ROW_IDENTITY_COLUMNS, ROW_IDENTITY_SUFFIX, RowClause
 use super::{
     Query, Statement, TextCursor, create_query_with_write, create_unsupported_error, parse_tree,
 };
-use crate::column_rules::{ColumnRule, list_column_rules};
 use crate::dialects::Dialect;
 use crate::{TEMPORARY_NAMESPACE, UPLOAD_TABLE};
 
@@ -100,8 +99,6 @@ pub struct TableDefinition {
     pub required_columns: Vec<String>,
     /// The name and the comment of each column that has one.
     pub column_comments: Vec<(String, String)>,
-    /// The rules of the first columns.
-    pub column_rules: Vec<Option<ColumnRule>>,
     /// The column of each partition field, and its transform as Iceberg names it.
     pub partitioning: Vec<(String, String)>,
     /// The table's comment.
@@ -192,17 +189,10 @@ pub(super) fn parse_upload_target(
 
 fn create_write(
     tree: Box<ast::Query>,
-    mut write: Write,
+    write: Write,
     text: &str,
     dialect: Dialect,
 ) -> Result<Query> {
-    if let WriteAction::CreateTable { definition, .. } = &mut write.action {
-        definition.column_rules = match dialect {
-            Dialect::Postgres => list_column_rules(&tree),
-            // Trino widens such a type to Iceberg's.
-            Dialect::Trino | Dialect::Spark => Vec::new(),
-        };
-    }
     let query = create_query_with_write(tree, Some(write), text, dialect)?;
     if query.is_catalog_query() {
         return Err(create_unsupported_error("a write from the system catalogs"));

@@ -37,7 +37,7 @@ pub(crate) struct Function {
     /// - `printable`: text, or a number, a date or a time, which the function gets as text.
     /// - `array`, `element`: arrays and values that are converted to one element type.
     /// - `json`: any type that has a JSON text, which is what the function gets.
-    /// - `any`: any type but `char(n)`, whose padding could matter. `value` accepts that too.
+    /// - `any`: any type. `value` is the same without the conversion to the type's usual Arrow type.
     pub(super) parameters: &'static str,
     pub(crate) definition: Definition,
 }

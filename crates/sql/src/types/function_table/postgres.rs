@@ -79,6 +79,7 @@ pub(super) const FUNCTIONS: &[Function] = &[
     define("character_length char_length length", "text", Builtin),
     define("length", "bytea", Kernel(bytes::LENGTH, "int4")),
     define("octet_length", "any", rule!(bind_byte_count)),
+    define("bit_length", "text", Sql("octet_length(x1) * 8")),
     define("bit_length", "any", Sql("octet_length(x1) * 8")),
     define("ascii", "text", Builtin),
     define("chr", "int4", Kernel(characters::FROM_CODE_POINT, "text")),

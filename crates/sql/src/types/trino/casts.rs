@@ -5,6 +5,7 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, lit};
 use shoal_core::ErrorKind;
 use shoal_functions::characters;
+use shoal_functions::decimals::contains_numeric;
 use shoal_functions::error::wrap_error;
 
 use super::TrinoType::{self, *};
@@ -20,7 +21,7 @@ impl Typer {
         mut target: TrinoType,
         is_try: bool,
     ) -> Result<Bound> {
-        let source = value.get_trino_type();
+        let (source, value) = (value.get_trino_type(), value.trim_char()?);
         if !can_cast(&source, &target) {
             return Err(wrap_error(
                 ErrorKind::TypeMismatch,
@@ -44,6 +45,11 @@ impl Typer {
     /// Converts `value` to exactly `target` and its Arrow type.
     pub(crate) fn convert_trino(&self, value: Bound, target: &TrinoType) -> Result<Bound> {
         let (source, data_type) = (value.get_trino_type(), target.to_arrow());
+        // Trino's kernels cannot read a `numeric` with a scale for each value.
+        let value = match source.is_nested() && contains_numeric(value.get_type()) {
+            true => self.convert_operand(value, source.to_arrow())?.with_trino_type(source.clone()),
+            false => value,
+        };
         let is_exact = |it: &TrinoType| it.is_integer() || matches!(it, Decimal(..));
         let converted = match (&source, target) {
             _ if value.expr.as_literal().is_some_and(ScalarValue::is_null) => {

@@ -8,7 +8,9 @@ use shoal_functions::trino::types::MAX_DECIMAL_PRECISION;
 use super::TrinoType::{self, *};
 use super::create_operand_error;
 use crate::dialects::Dialect;
-use crate::types::{Bound, SqlType, Typer, call_function, create_case, create_unsupported_error};
+use crate::types::{
+    Bound, CharType, SqlType, Typer, call_function, create_case, create_unsupported_error,
+};
 
 /// Returns the precision and the scale of the decimal that an exact number converts to.
 pub(super) fn get_digits(number_type: &TrinoType) -> Option<(u8, u8)> {
@@ -106,9 +108,10 @@ impl Typer {
     /// Returns the type of a column of `VALUES`, of a set operation or of `USING`, in any dialect.
     pub(crate) fn find_column_type(&self, values: &[&Bound], construct: &str) -> Result<SqlType> {
         match self.dialect {
-            Dialect::Trino => self
-                .find_common_trino_type(values.iter().copied(), construct)
-                .map(SqlType::from_trino_type),
+            Dialect::Trino => {
+                let common = self.find_common_trino_type(values.iter().copied(), construct)?;
+                Ok(SqlType::from_trino_type(common).with_char_type(CharType::find_common(values)))
+            }
             _ => self.find_common_type(values, construct),
         }
     }
@@ -116,7 +119,10 @@ impl Typer {
     /// Converts `value` to the result of [`Self::find_column_type`].
     pub(crate) fn coerce_column(&self, value: Bound, target: &SqlType) -> Result<Bound> {
         match self.dialect {
-            Dialect::Trino => self.convert_trino(value, &target.get_trino_type()),
+            Dialect::Trino => {
+                let value = self.convert_trino(value.trim_char()?, &target.get_trino_type())?;
+                Ok(value.with_char_type(target.get_char_type()))
+            }
             _ => self.coerce(value, target),
         }
     }

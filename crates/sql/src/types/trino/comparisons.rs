@@ -60,10 +60,10 @@ impl Typer {
         };
         let [mut key, column_key] = [get_sort_key(&comparable[0])?, get_sort_key(&comparable[1])?];
         let [value, column] = pair;
-        if uses_equality {
-            let is_equal = self.compare_trino_values(value.clone(), Operator::Eq, value.clone())?;
-            key = create_case(is_equal, key, Some(lit(Vec::<u8>::new())));
-        }
+        let is_equal = self.compare_trino_values(value.clone(), Operator::Eq, value.clone())?;
+        // The optimiser removes this `OR`, unless `require_equality` has replaced it.
+        let is_comparable = if uses_equality { is_equal } else { lit(true).or(is_equal) };
+        key = create_case(is_comparable, key, Some(lit(Vec::<u8>::new())));
         Ok([(key, value), (column_key, column)].map(|(key, source)| {
             Bound::new(key, DataType::Binary).guard_with(source.expr.is_not_null())
         }))
@@ -234,6 +234,19 @@ impl Typer {
             _ => comparison.and(!is_unordered),
         })
     }
+}
+
+/// Converts a key of [`Typer::create_lookup_keys`] to the one with `uses_equality`. Any other is unchanged.
+pub(crate) fn require_equality(mut key: Expr) -> Expr {
+    if let Expr::Case(guard) = &mut key
+        && let Expr::Case(case) = &mut *guard.when_then_expr[0].1
+        && case.else_expr.as_deref() == Some(&lit(Vec::<u8>::new()))
+        && let Expr::BinaryExpr(test) = &*case.when_then_expr[0].0
+        && (&*test.left, test.op) == (&lit(true), Operator::Or)
+    {
+        case.when_then_expr[0].0 = test.right.clone();
+    }
+    key
 }
 
 /// Returns `value`, which fails in a row in which it is NaN. `construct` would treat that otherwise than Trino.

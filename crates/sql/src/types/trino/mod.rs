@@ -27,6 +27,7 @@ use shoal_functions::error::wrap_error;
 use shoal_functions::trino::find_kernel;
 pub(crate) use shoal_functions::trino::types::TrinoType;
 
+pub(crate) use self::comparisons::require_equality;
 pub(crate) use self::datetime::split_zoned;
 pub use self::function_table::list_function_names;
 pub(crate) use self::function_table::{Definition, Function, list_overloads};

@@ -1,0 +1,223 @@
+//! `char(n)`: text whose trailing spaces are insignificant.
+//!
+//! A value is padded only where PostgreSQL shows the padding, and is trimmed by every conversion. So a
+//! rule that does not know the type treats the value as its cast to `text`.
+
+use arrow::datatypes::Field;
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{Expr, lit};
+use itertools::Itertools;
+use shoal_functions::characters::{PAD_SPACES, PADDED_KEY, TRIM_SPACES};
+
+use super::arrays::map_scalars;
+use super::{AggregateCall, Bound, Kind, Modifier, SqlType, TEXT, Typer, call_kernel};
+use crate::ColumnRule;
+use crate::dialects::Dialect;
+
+/// The functions whose result consists of values of their first argument.
+const SELECTING_FUNCTIONS: [&str; 9] = [
+    "any_value",
+    "array_agg",
+    "first_value",
+    "lag",
+    "last_value",
+    "lead",
+    "max",
+    "min",
+    "nth_value",
+];
+
+/// The type of a `char(n)` value, or of the elements of an array.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct CharType {
+    /// The length to which the value is padded. Without one, it is shown with the spaces that it has.
+    pub(crate) length: Option<u64>,
+    /// Whether the value is known to have no trailing spaces.
+    pub(crate) is_trimmed: bool,
+    /// Whether it is from a Hive or Delta table, and so ignores the trailing spaces of `text` too.
+    pub(crate) is_foreign: bool,
+}
+
+impl CharType {
+    pub(super) fn from_field(field: &Field) -> Option<Self> {
+        match ColumnRule::from_field(field) {
+            // Another writer can store trailing spaces in an Iceberg column.
+            Some(ColumnRule::CharLength(length)) => Some(Self {
+                length: Some(length).filter(|it| *it > 0),
+                is_trimmed: false,
+                is_foreign: false,
+            }),
+            _ if field.metadata().contains_key(PADDED_KEY) => {
+                Some(Self { length: None, is_trimmed: true, is_foreign: true })
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the type of a value that is one of `values`, if the first typed one is a `char(n)`.
+    pub(super) fn find_common(values: &[&Bound]) -> Option<Self> {
+        let is_null = |it: &Bound| it.expr.as_literal().is_some_and(ScalarValue::is_null);
+        let first = values.iter().find(|it| !it.is_unknown())?.get_char_type()?;
+        let others = values.iter().filter(|it| it.get_char_type().is_some() || !is_null(it));
+        Some(others.fold(first, |common, value| match value.get_char_type() {
+            Some(other) if other.length == common.length => Self {
+                length: common.length,
+                is_trimmed: common.is_trimmed && other.is_trimmed,
+                is_foreign: common.is_foreign || other.is_foreign,
+            },
+            other => Self {
+                length: None,
+                is_trimmed: false,
+                is_foreign: common.is_foreign || other.is_some_and(|it| it.is_foreign),
+            },
+        }))
+    }
+}
+
+impl SqlType {
+    pub(crate) fn get_char_type(&self) -> Option<CharType> {
+        if let Modifier::Char(char_type) = self.modifier { Some(char_type) } else { None }
+    }
+
+    /// Makes text, or an array of text, a `char_type`.
+    pub(crate) fn with_char_type(self, char_type: Option<CharType>) -> Self {
+        let kind = self.get_element_type().map_or(self.kind, |it| it.kind);
+        match char_type.filter(|_| kind == Kind::Text) {
+            Some(char_type) => self.with_modifier(Modifier::Char(char_type)),
+            None => self,
+        }
+    }
+}
+
+impl Bound {
+    pub(crate) fn get_char_type(&self) -> Option<CharType> {
+        self.sql_type.get_char_type()
+    }
+
+    pub(crate) fn with_char_type(self, char_type: Option<CharType>) -> Self {
+        Self { expr: self.expr, sql_type: self.sql_type.with_char_type(char_type) }
+    }
+
+    /// Returns whether this is a `char(n)` whose equal values can differ in their trailing spaces.
+    pub(super) fn is_untrimmed_char(&self) -> bool {
+        self.get_char_type().is_some_and(|it| !it.is_trimmed)
+    }
+
+    /// Converts a `char(n)` to text without its trailing spaces. Any other value is unchanged.
+    pub(crate) fn trim_char(self) -> Result<Self> {
+        match self.get_char_type() {
+            Some(CharType { is_trimmed: true, .. }) => Ok(self.with_modifier(Modifier::None)),
+            Some(_) => self.with_modifier(Modifier::None).trim_spaces(),
+            None => Ok(self),
+        }
+    }
+
+    /// Removes the trailing spaces that the length of a `char(n)` restores.
+    pub(crate) fn normalize_char(self) -> Result<Self> {
+        match self.get_char_type().filter(|it| it.length.is_some()) {
+            Some(it) => {
+                Ok(self.trim_char()?.with_char_type(Some(CharType { is_trimmed: true, ..it })))
+            }
+            None => Ok(self),
+        }
+    }
+
+    /// Removes the trailing spaces of text. A literal keeps its type.
+    fn trim_spaces(self) -> Result<Self> {
+        match self.expr.as_literal().map(ScalarValue::try_as_str) {
+            Some(Some(Some(text))) => {
+                let value = ScalarValue::from(text.trim_end_matches(' '));
+                Ok(Self { expr: lit(value.cast_to(self.get_type())?), ..self })
+            }
+            Some(Some(None)) => Ok(self),
+            _ if self.is_unknown() => Ok(self),
+            _ => map_scalars(self, &|it| match it.get_kind() {
+                Kind::Text => call_kernel(TRIM_SPACES, [it.expr], &TEXT),
+                _ => Ok(it),
+            }),
+        }
+    }
+
+    /// Adds to `test`, by which this column equals one of the trimmed `keys`, a range that prunes files.
+    pub(super) fn add_char_range(&self, keys: &[Expr], test: Expr) -> Expr {
+        let texts: Option<Vec<_>> = keys.iter().map(|it| it.as_literal()?.try_as_str()?).collect();
+        let texts = texts.filter(|_| self.is_untrimmed_char() && self.expr.try_as_col().is_some());
+        let lower_bound = texts.iter().flatten().min().map(ToString::to_string);
+        // `!` is the character after the space.
+        let upper_bound = texts.iter().flatten().map(|it| format!("{it}!")).max();
+        match [lower_bound, upper_bound].map(|it| it.map(|it| lit(ScalarValue::Utf8View(Some(it)))))
+        {
+            [Some(lower), Some(upper)] => {
+                self.expr.clone().gt_eq(lower).and(self.expr.clone().lt(upper)).and(test)
+            }
+            _ => test,
+        }
+    }
+}
+
+impl Typer {
+    /// Converts a `char(n)` to text with its padding. Trino's and Spark's dialects have no such type, and
+    /// get no padding.
+    pub(crate) fn pad_char(&self, value: Bound) -> Result<Bound> {
+        match value.get_char_type().map(|it| it.length) {
+            None => Ok(value),
+            Some(_) if self.dialect != Dialect::Postgres => value.trim_char(),
+            Some(None) => Ok(value.with_modifier(Modifier::None)),
+            Some(Some(length)) => map_scalars(value.trim_char()?, &|it| {
+                call_kernel(PAD_SPACES, [it.expr, lit(length.to_string())], &TEXT)
+            }),
+        }
+    }
+
+    /// Returns the text by which `value` is a value of `target`.
+    pub(super) fn convert_to_char(&self, value: Bound, target: CharType) -> Result<Bound> {
+        match value.get_char_type() {
+            None if target.is_trimmed => value.trim_spaces(),
+            _ if target.is_trimmed => value.trim_char(),
+            Some(it) if it.length == target.length => Ok(value.with_modifier(Modifier::None)),
+            _ => self.pad_char(value),
+        }
+    }
+
+    /// Returns the `char(n)` type of the values among which the aggregate or window function `call` selects.
+    pub(crate) fn prepare_char_selection(
+        &self,
+        mut call: AggregateCall,
+    ) -> Result<(AggregateCall, Option<CharType>)> {
+        let mut values = match (call.name, &mut call.arguments[..], &mut call.order_by[..]) {
+            ("lag" | "lead", [value, _, default], _) => vec![value, default],
+            ("mode" | "percentile_disc", _, [key]) => vec![&mut key.value],
+            (name, [value, ..], _) if SELECTING_FUNCTIONS.contains(&name) => vec![value],
+            _ => Vec::new(),
+        };
+        // `DISTINCT` compares the bytes of the values.
+        let char_type = CharType::find_common(&values.iter().map(|it| &**it).collect_vec())
+            .map(|it| CharType { is_trimmed: it.is_trimmed || call.is_distinct, ..it });
+        if let Some(char_type) = char_type {
+            for value in &mut values {
+                **value = self.convert_to_char(value.clone(), char_type)?;
+            }
+        }
+        Ok((call, char_type))
+    }
+
+    /// Removes the trailing spaces of the `operands` of a comparison, if one is a `char(n)`.
+    pub(super) fn trim_compared_chars(&self, operands: Vec<Bound>) -> Result<Vec<Bound>> {
+        let char_types = operands.iter().filter_map(Bound::get_char_type).collect_vec();
+        let trims_text =
+            self.dialect != Dialect::Postgres || char_types.iter().any(|it| it.is_foreign);
+        // PostgreSQL converts a `varchar` to `char(n)`, but a `char(n)` to `text`.
+        let trim = |operand: Bound| match operand {
+            _ if char_types.is_empty() || operand.get_char_type().is_some() => operand.trim_char(),
+            _ if trims_text
+                || operand.is_unknown()
+                || operand.sql_type.modifier == Modifier::Varchar
+                || self.is_parameter_value(&operand) =>
+            {
+                operand.trim_spaces()
+            }
+            _ => Ok(operand),
+        };
+        operands.into_iter().map(trim).collect()
+    }
+}
