@@ -10,6 +10,7 @@ use shoal_core::ErrorKind;
 use super::text::format_each;
 use super::{Kernel, get_row};
 use crate::error::wrap_error;
+use crate::result_size::check_result_bytes;
 
 /// The metadata key of a text field whose trailing spaces a scan removes.
 pub const PADDED_KEY: &str = "shoal.padded";
@@ -73,6 +74,7 @@ pub const TRIM_SPACES: Kernel =
 /// `(text, literal length) -> text`: appends spaces to a text that is shorter than `length`.
 pub const PAD_SPACES: Kernel = Kernel::new("pg.pad_spaces", |arguments| {
     let length: usize = arguments.get_literal(1).parse().unwrap_or_default();
+    check_result_bytes("the padding of char(n)", length)?;
     format_each(&arguments.get_texts(0)?, |output, text| {
         output.push_str(text);
         output.extend(std::iter::repeat_n(' ', length.saturating_sub(text.chars().count())));
