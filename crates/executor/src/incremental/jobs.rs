@@ -2,7 +2,7 @@
 //!
 //! A driver waits for a run in the *foreground*, which precedes other queries. A compaction or the loss
 //! of a zone makes all of a node's runs costly at once, and admission does not count them. So such a run
-//! continues in the *background*, where few run at a time, and the cluster answers its query meanwhile.
+//! continues in the *background*, as a [catch-up](super::catch_ups) with the rank of a new query.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -32,11 +32,11 @@ const NEW_ROW_WEIGHT: u64 = 4;
 /// A run in the foreground precedes the queries of this period. If it waited for their backlog, its
 /// driver would time out, and add the query's tasks to that backlog.
 const FOREGROUND_LEAD: Duration = Duration::from_secs(3);
-/// One in the background begins like a query that arrives this much later. It then keeps a share of
-/// its thread, so that it ends under overload too, which it relieves.
-const BACKGROUND_DELAY: Duration = Duration::from_secs(1);
+/// A first run begins like a query that arrives this much later. Like a catch-up it then keeps a share
+/// of its thread, so that it ends under overload too, which it relieves.
+const FIRST_RUN_DELAY: Duration = Duration::from_secs(1);
 /// It bounds each of the two. A first run may read all its files from the store.
-const RUN_TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const RUN_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The jobs of one run. Only one of them is runnable at a time.
 pub(super) struct JobRunner {
@@ -90,9 +90,10 @@ impl JobRunner {
                 Either::Left(output) => return Ok(output),
                 Either::Right(remainder) => remainder,
             };
-            run.enter_background().await;
+            run.start_catch_up().await;
         }
-        let share = self.create_share(get_time() + BACKGROUND_DELAY);
+        let delay = if run.is_first_run() { FIRST_RUN_DELAY } else { Duration::ZERO };
+        let share = self.create_share(get_time() + delay);
         share.reserve_half_thread();
         _ = self.background_share.set(Arc::clone(&share));
         timeout(RUN_TIMEOUT, self.run_job(share, evaluation)).await.map_err(wrap_error)

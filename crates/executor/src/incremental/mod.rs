@@ -11,7 +11,9 @@
 //! The driver makes the answer a constant of its graph, so no graph refers to this state. After any
 //! failure it runs the original graph instead, which also reports the query's own errors.
 
+mod catch_ups;
 mod consumer;
+mod file_sets;
 mod graph;
 mod hash_index;
 mod jobs;
@@ -26,13 +28,14 @@ mod scan_stage;
 mod states;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use datafusion::common::{DataFusionError, Result};
 use metrics::counter;
 use shoal_core::{QueryGraph, QueryId, Resource, UserKey, WorkloadClass};
 
+pub(crate) use self::file_sets::FileSet;
 use self::graph::GraphRun;
 use self::jobs::JobRunner;
 pub(crate) use self::recurrence::{GraphForm, RecurrenceTable, RecurringQuery};
@@ -48,12 +51,13 @@ pub(crate) async fn evaluate_graph(
     executor: &Arc<Executor>,
     states: &StateStore,
     query: &Arc<RecurringQuery>,
-    graph: QueryGraph,
+    (graph, files): (QueryGraph, FileSet),
     user: UserKey,
 ) -> Result<(RecordBatch, Duration)> {
-    let Some(mut run) = query.start_run().await else {
-        return Err(create_fallback_error("another run is in the background"));
+    let Some(mut run) = query.start_run(files).await else {
+        return Err(create_fallback_error("another run ends too late, or has later snapshots"));
     };
+    let started_at = Instant::now();
     let account_id = QueryId(rand::random());
     let _lease = executor.open_account(account_id, WorkloadClass::Dashboard, user);
     let entry = executor.store.open_query(account_id);
@@ -76,6 +80,9 @@ pub(crate) async fn evaluate_graph(
     };
     let cpu_time = *run.cpu_time.lock();
     let mode = if run.is_in_background() { "background" } else { "foreground" };
+    let (key, elapsed_time) = (query.state_key as u32, started_at.elapsed());
+    let is_first = run.is_first_run();
+    tracing::debug!(key, mode, is_first, ?elapsed_time, ?cpu_time, "an incremental run has ended");
     counter!("shoal_incremental_runs_total", "mode" => mode).increment(1);
     counter!("shoal_incremental_cpu_microseconds_total", "mode" => mode)
         .increment(account.get_used(Resource::ComputeNanos) / 1000);

@@ -2,7 +2,6 @@
 //!
 //! It decides only where a query runs, so a lost entry or a collision costs only time.
 
-use std::future::pending;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,6 +11,10 @@ use serde::{Deserialize, Serialize};
 use shoal_core::TestSwitch;
 use shoal_planner::Recurrence;
 use tokio::sync::{Mutex as AsyncMutex, MutexGuard, Semaphore, SemaphorePermit, watch};
+
+use super::catch_ups::{CatchUp, CatchUpQueue};
+use super::file_sets::{FileHistory, FileSet};
+use super::jobs::RUN_TIMEOUT;
 
 const KEY_COUNT: usize = 32 << 10;
 /// Queries with one key differ in their time ranges.
@@ -23,6 +26,9 @@ const SIGHTING_DECAY_TIME: Duration = Duration::from_secs(120);
 const MIN_SIGHTING_COUNT: f32 = 8.0;
 /// The same for a query that has a state.
 const MIN_CONTINUED_SIGHTING_COUNT: f32 = 5.0;
+/// A backup starts a first run after this many, if the evaluator's state is too large to replicate.
+/// One late reply of the evaluator causes fewer.
+const INHERITED_SIGHTING_COUNT: f32 = 2.5;
 /// A run has one thread. The cluster answers sooner than runs that take longer on average.
 const MAX_MEAN_COMPUTE_TIME: Duration = Duration::from_millis(250);
 /// A longer run that could use no state saves the cluster nothing, and has only one thread.
@@ -35,17 +41,18 @@ const MAX_OWED_RUN_COUNT: u32 = 3 * RUNS_PER_REBUILD;
 const FAILURES_PER_REBUILD_EXCLUSION: u32 = 5;
 /// The compute time beyond the mean that is tolerated, as for a compaction.
 const MAX_EXCESS_TIME: Duration = Duration::from_secs(3);
-/// No further run waits for one that has lasted this long.
-const MAX_BLOCKING_TIME: Duration = Duration::from_millis(400);
+/// The cluster answers a viewer whose run would end later. Until then waiting is better: a full run
+/// after a compaction also has to load the new files, and takes threads from all other queries.
+const MAX_EXPECTED_WAIT: Duration = Duration::from_millis(1200);
 /// How long a query is left to the cluster after its first failure. It doubles with each further one.
 const MIN_EXCLUSION_TIME: Duration = Duration::from_secs(15);
 /// The same as a multiple of the CPU time that the failure has wasted, if that is longer.
 const EXCLUSION_TIME_PER_WASTED_TIME: u32 = 50;
 const MAX_EXCLUSION_TIME: Duration = Duration::from_secs(3600);
 const MAX_EXCLUSION_DOUBLINGS: u32 = 7;
-/// Such a run waits for its input for about two thirds of its time.
-const THREADS_PER_BACKGROUND_RUN: usize = 2;
-/// Those of a dashboard arrive together. Later runs in the background wait behind them.
+/// A first run waits for its input for about two thirds of its time.
+const THREADS_PER_FIRST_RUN: usize = 2;
+/// Those of a dashboard arrive together.
 const MAX_UNFINISHED_FIRST_RUNS: usize = 8;
 
 /// The queries whose keys hash to this node.
@@ -55,8 +62,9 @@ pub(crate) struct RecurrenceTable {
 }
 
 struct Permits {
-    background_runs: Semaphore,
-    first_runs: Semaphore,
+    unfinished_first_runs: Semaphore,
+    running_first_runs: Semaphore,
+    catch_ups: CatchUpQueue,
 }
 
 /// The runs that have one key, and whose time ranges follow each other closely.
@@ -65,8 +73,8 @@ pub(crate) struct RecurringQuery {
     pub(super) state_key: u128,
     history: Mutex<QueryHistory>,
     run_lock: AsyncMutex<()>,
-    /// Whether a run is in the [background](super::jobs), or waits for a permit.
-    is_in_background: watch::Sender<bool>,
+    /// The start and the expected end of the run in progress.
+    current_run: watch::Sender<Option<(Instant, Instant)>>,
     permits: Arc<Permits>,
 }
 
@@ -84,15 +92,24 @@ struct QueryHistory {
     recurrence: Recurrence,
     seen_at: Instant,
     sighting_count: f32,
-    /// Whether a run on this node has left a state. A replica does not count, as its columns are cold.
+    /// Whether this node has a state, which may be a replica.
     has_state: bool,
-    /// When the run in progress began.
-    running_since: Option<Instant>,
+    /// The least `sighting_count` at the next sighting, after another node has sent its state.
+    inherited_count: f32,
+    files: FileHistory,
+    /// The compute time of recent runs in the foreground.
+    run_time: Duration,
+    catch_up_time: Option<Duration>,
+    /// The number of [`QueuedRun`]s.
+    queued_count: u32,
     excess_time: Duration,
     owed_run_count: u32,
     failure_count: u32,
     excluded_until: Instant,
 }
+
+/// A run that waits for earlier ones of its query.
+struct QueuedRun<'a>(&'a RecurringQuery);
 
 /// The exclusive right to change the state of a query. Dropping it counts as a failure, unless
 /// [`Self::record_success`] was called.
@@ -101,16 +118,19 @@ pub(super) struct RunGuard<'a> {
     /// What the run has used so far. A failure is not charged for its waits, which an overload causes.
     pub(super) cpu_time: Arc<Mutex<Duration>>,
     is_successful: bool,
-    background_permit: Option<SemaphorePermit<'a>>,
-    first_run_permit: Option<SemaphorePermit<'a>>,
+    started_at: Instant,
+    files: FileSet,
+    catch_up: Option<CatchUp<'a>>,
+    first_run_permits: Vec<SemaphorePermit<'a>>,
     _lock: MutexGuard<'a, ()>,
 }
 
 impl RecurrenceTable {
     pub(crate) fn new(thread_count: usize) -> Self {
         let permits = Permits {
-            background_runs: Semaphore::new(thread_count.div_ceil(THREADS_PER_BACKGROUND_RUN)),
-            first_runs: Semaphore::new(MAX_UNFINISHED_FIRST_RUNS),
+            unfinished_first_runs: Semaphore::new(MAX_UNFINISHED_FIRST_RUNS),
+            running_first_runs: Semaphore::new(thread_count.div_ceil(THREADS_PER_FIRST_RUN)),
+            catch_ups: CatchUpQueue::new(thread_count),
         };
         Self { queries: Cache::new(KEY_COUNT), permits: permits.into() }
     }
@@ -120,15 +140,22 @@ impl RecurrenceTable {
         let (query, now) = (self.find_query(&recurrence), Instant::now());
         let mut history = query.history.lock();
         let decay = (-(now - history.seen_at).div_duration_f32(SIGHTING_DECAY_TIME)).exp();
-        history.sighting_count = history.sighting_count * decay + 1.0;
+        history.sighting_count = (history.sighting_count * decay)
+            .max(std::mem::take(&mut history.inherited_count))
+            + 1.0;
         (history.recurrence, history.seen_at) = (recurrence, now);
-        let is_blocked = *query.is_in_background.borrow()
-            || history.running_since.is_some_and(|start| now - start > MAX_BLOCKING_TIME);
+        // A run that is overdue is expected to need as long again.
+        let remaining_time = query
+            .current_run
+            .borrow()
+            .map_or(Duration::ZERO, |(start, end)| if now < end { end - now } else { now - start });
+        let is_blocked =
+            remaining_time + history.run_time * history.queued_count > MAX_EXPECTED_WAIT;
         let can_run = match history.has_state {
             true => history.sighting_count >= MIN_CONTINUED_SIGHTING_COUNT,
             false => {
                 history.sighting_count >= MIN_SIGHTING_COUNT
-                    && self.permits.first_runs.available_permits() > 0
+                    && self.permits.unfinished_first_runs.available_permits() > 0
             }
         };
         let is_offered = TestSwitch::ForceIncremental.is_enabled()
@@ -160,7 +187,11 @@ impl RecurringQuery {
             seen_at: Instant::now(),
             sighting_count: 0.0,
             has_state: false,
-            running_since: None,
+            inherited_count: 0.0,
+            files: FileHistory::default(),
+            run_time: Duration::ZERO,
+            catch_up_time: None,
+            queued_count: 0,
             excess_time: Duration::ZERO,
             owed_run_count: 0,
             failure_count: 0,
@@ -170,7 +201,7 @@ impl RecurringQuery {
             state_key: rand::random(),
             history: history.into(),
             run_lock: AsyncMutex::new(()),
-            is_in_background: watch::Sender::new(false),
+            current_run: watch::Sender::new(None),
             permits: Arc::clone(permits),
         }
     }
@@ -186,13 +217,18 @@ impl RecurringQuery {
     }
 
     /// Returns the right to replace the state by another node's, unless a run is in progress.
+    /// Without `has_state`, that node has only announced the query.
     pub(super) fn start_replacement(
         &self,
         recurrence: Recurrence,
         form: GraphForm,
+        has_state: bool,
     ) -> Option<MutexGuard<'_, ()>> {
         let (lock, mut history) = (self.run_lock.try_lock().ok()?, self.history.lock());
-        (history.recurrence, history.form, history.has_state) = (recurrence, form, false);
+        (history.recurrence, history.form) = (recurrence, form);
+        history.has_state |= has_state;
+        history.inherited_count =
+            MIN_SIGHTING_COUNT - if has_state { 0.0 } else { INHERITED_SIGHTING_COUNT };
         Some(lock)
     }
 
@@ -203,55 +239,89 @@ impl RecurringQuery {
         let exclusion_time = MIN_EXCLUSION_TIME.max(wasted_time * EXCLUSION_TIME_PER_WASTED_TIME);
         history.excluded_until = Instant::now() + (exclusion_time * factor).min(MAX_EXCLUSION_TIME);
         history.failure_count = history.failure_count.saturating_add(1);
-        (history.has_state, history.running_since) = (false, None);
+        history.has_state = false;
         (history.excess_time, history.owed_run_count) = (Duration::ZERO, 0);
     }
 
-    /// Returns once no driver should wait for the query.
-    pub(crate) async fn wait_for_background_run(&self) {
-        if TestSwitch::ForceIncremental.is_enabled() {
-            pending::<()>().await;
-        }
-        _ = self.is_in_background.subscribe().wait_for(|&it| it).await;
+    /// Returns once a viewer that arrived at `arrived_at` should no longer wait for the query.
+    pub(crate) async fn wait_for_release(&self, arrived_at: Instant) {
+        let is_late = |run: &Option<(Instant, Instant)>| {
+            run.is_some_and(|(_, end)| end > arrived_at + MAX_EXPECTED_WAIT)
+                && !TestSwitch::ForceIncremental.is_enabled()
+        };
+        _ = self.current_run.subscribe().wait_for(is_late).await;
     }
 
-    /// Returns `None` instead of waiting for a run in the background. A first run starts there.
-    pub(super) async fn start_run(&self) -> Option<RunGuard<'_>> {
-        let is_first = !self.history.lock().has_state && !TestSwitch::ForceIncremental.is_enabled();
-        let (_lock, first_run_permit) = if is_first {
-            (self.run_lock.try_lock().ok()?, Some(self.permits.first_runs.try_acquire().ok()?))
-        } else {
-            tokio::select! {
-                biased;
-                () = self.wait_for_background_run() => return None,
-                lock = self.run_lock.lock() => (lock, None),
+    /// Waits for the earlier runs, unless one is expected to end too late. It also returns `None` if
+    /// `files` are [outdated](super::file_sets). A first run starts in the background.
+    pub(super) async fn start_run(&self, files: FileSet) -> Option<RunGuard<'_>> {
+        let (arrived_at, _queued) = (Instant::now(), QueuedRun::new(self));
+        let _lock = tokio::select! {
+            biased;
+            lock = self.run_lock.lock() => lock,
+            () = self.wait_for_release(arrived_at) => return None,
+        };
+        drop(_queued);
+        let (mut first_run_permits, started_at) = (Vec::new(), Instant::now());
+        let expected_time = {
+            let history = self.history.lock();
+            if TestSwitch::ForceIncremental.is_enabled() {
+                history.run_time
+            } else if started_at < history.excluded_until || history.files.is_outdated(&files) {
+                return None;
+            } else if history.has_state {
+                history.run_time
+            } else {
+                first_run_permits.push(self.permits.unfinished_first_runs.try_acquire().ok()?);
+                RUN_TIMEOUT
             }
         };
-        self.history.lock().running_since = Some(Instant::now());
+        self.current_run.send_replace(Some((started_at, started_at + expected_time)));
         let mut run = RunGuard {
             query: self,
             cpu_time: Arc::default(),
             is_successful: false,
-            background_permit: None,
-            first_run_permit,
+            started_at,
+            files,
+            catch_up: None,
+            first_run_permits,
             _lock,
         };
-        if run.first_run_permit.is_some() {
-            run.enter_background().await;
+        if run.is_first_run() {
+            run.first_run_permits.extend(self.permits.running_first_runs.acquire().await);
         }
         Some(run)
     }
 }
 
+impl<'a> QueuedRun<'a> {
+    fn new(query: &'a RecurringQuery) -> Self {
+        query.history.lock().queued_count += 1;
+        Self(query)
+    }
+}
+
+impl Drop for QueuedRun<'_> {
+    fn drop(&mut self) {
+        self.0.history.lock().queued_count -= 1;
+    }
+}
+
 impl RunGuard<'_> {
-    pub(super) fn is_in_background(&self) -> bool {
-        self.background_permit.is_some()
+    pub(super) fn is_first_run(&self) -> bool {
+        !self.first_run_permits.is_empty()
     }
 
-    /// Releases the drivers that wait for the query, and waits for a permit.
-    pub(super) async fn enter_background(&mut self) {
-        self.query.is_in_background.send_replace(true);
-        self.background_permit = self.query.permits.background_runs.acquire().await.ok();
+    pub(super) fn is_in_background(&self) -> bool {
+        self.is_first_run() || self.catch_up.is_some()
+    }
+
+    /// Releases the drivers for which the run would end too late, and waits for a permit.
+    pub(super) async fn start_catch_up(&mut self) {
+        let previous_time = self.query.history.lock().catch_up_time;
+        let catch_up = self.query.permits.catch_ups.add_catch_up(previous_time);
+        self.query.current_run.send_replace(Some((self.started_at, catch_up.expected_end)));
+        self.catch_up.insert(catch_up).acquire_permit().await;
     }
 
     pub(super) fn request_indexed_graph(&self) {
@@ -261,6 +331,13 @@ impl RunGuard<'_> {
     /// Returns whether the state is worth keeping.
     pub(super) fn record_success(&mut self, compute_time: Duration, is_reused: bool) -> bool {
         let mut history = self.query.history.lock();
+        history.files.record_run(std::mem::take(&mut self.files), self.catch_up.is_some());
+        if let Some(catch_up) = &self.catch_up {
+            history.catch_up_time = catch_up.record_end();
+        } else if !self.is_first_run() {
+            // A run that reads a new commit waits for the store. Those that queue behind it do not.
+            history.run_time = (history.run_time + compute_time) / 2;
+        }
         if std::mem::replace(&mut history.has_state, true) {
             history.excess_time =
                 (history.excess_time + compute_time).saturating_sub(MAX_MEAN_COMPUTE_TIME);
@@ -282,11 +359,10 @@ impl RunGuard<'_> {
 
 impl Drop for RunGuard<'_> {
     fn drop(&mut self) {
-        match self.is_successful {
-            true => self.query.history.lock().running_since = None,
-            false => self.query.record_failure(*self.cpu_time.lock()),
+        if !self.is_successful {
+            self.query.record_failure(*self.cpu_time.lock());
         }
-        self.query.is_in_background.send_replace(false);
+        self.query.current_run.send_replace(None);
     }
 }
 
@@ -298,10 +374,10 @@ mod tests {
     async fn failed_run_is_excluded_for_its_cpu_time_and_not_for_its_waits() {
         for (cpu_seconds, expected_seconds) in [(0, 15), (4, 200)] {
             let query = RecurrenceTable::new(1).find_query(&Recurrence::default());
-            let run = query.start_run().await.unwrap();
+            let mut run = query.start_run(FileSet::default()).await.unwrap();
             *run.cpu_time.lock() = Duration::from_secs(cpu_seconds);
             let before = Instant::now();
-            query.history.lock().running_since = before.checked_sub(Duration::from_secs(60));
+            run.started_at = before - Duration::from_secs(60);
             drop(run);
             let excluded_at =
                 query.history.lock().excluded_until - Duration::from_secs(expected_seconds);

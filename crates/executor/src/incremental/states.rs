@@ -58,20 +58,22 @@ struct Entry {
 pub(crate) struct StateReplica {
     recurrence: Recurrence,
     form: GraphForm,
-    scans: Bytes,
+    /// `None` if the state is too large. The receiver then only learns that the query recurs.
+    scans: Option<Bytes>,
 }
 
 /// A state that is due to be sent to `node_ids`.
 pub(crate) struct StateTransfer {
     pub(crate) node_ids: Vec<NodeId>,
     query: (Recurrence, GraphForm),
-    state: GraphState,
+    state: Option<GraphState>,
 }
 
 impl StateTransfer {
     /// Returns the index key of the query, and its replica. It may take tens of milliseconds.
     pub(crate) fn encode_replica(self) -> Result<(u128, StateReplica)> {
-        let ((recurrence, form), scans) = (self.query, self.state.encode_scans()?);
+        let (recurrence, form) = self.query;
+        let scans = self.state.as_ref().map(GraphState::encode_scans).transpose()?;
         Ok((recurrence.key, StateReplica { recurrence, form, scans }))
     }
 }
@@ -103,10 +105,11 @@ impl StateStore {
     ) -> Result<()> {
         let StateReplica { recurrence, form, scans } = replica;
         let (query, state) =
-            (recurrences.find_query(&recurrence), GraphState::decode_scans(scans)?);
+            (recurrences.find_query(&recurrence), scans.map(GraphState::decode_scans).transpose()?);
         let is_current = |it: &Entry| !it.is_replica && it.used_at.elapsed() < MIN_REPLACED_AGE;
         if !self.entries.lock().get(&query.state_key).is_some_and(is_current)
-            && let Some(_lock) = query.start_replacement(recurrence, form)
+            && let Some(_lock) = query.start_replacement(recurrence, form, state.is_some())
+            && let Some(state) = state
         {
             counter!("shoal_incremental_replicas_total").increment(1);
             self.insert_entry(&query, state, true);
@@ -142,7 +145,8 @@ impl StateStore {
             let state = entry.state.as_ref().filter(|_| !entry.is_replica)?;
             let query = entry.query.describe_query();
             let node_ids = list_nodes(query.0.key);
-            let delay = Duration::from_secs(entry.size_bytes / REPLICATION_BYTES_PER_SECOND);
+            let size_bytes = entry.size_bytes.min(MAX_REPLICATED_BYTES);
+            let delay = Duration::from_secs(size_bytes / REPLICATION_BYTES_PER_SECOND);
             let is_due = entry.replication.as_ref().is_none_or(|(sent_at, earlier_ids)| {
                 node_ids != *earlier_ids
                     || entry.used_at > *sent_at
@@ -150,8 +154,9 @@ impl StateStore {
             });
             let state = is_due.then(|| state.copy_scans())?;
             entry.replication = Some((now, node_ids.clone()));
-            (!node_ids.is_empty() && state.get_memory_bytes() as u64 <= MAX_REPLICATED_BYTES)
-                .then_some(StateTransfer { node_ids, query, state })
+            let state =
+                Some(state).filter(|it| it.get_memory_bytes() as u64 <= MAX_REPLICATED_BYTES);
+            (!node_ids.is_empty()).then_some(StateTransfer { node_ids, query, state })
         };
         self.entries.lock().values_mut().filter_map(take_transfer).collect()
     }

@@ -14,8 +14,6 @@ use crate::shuffle::message::decode_message;
 
 pub(super) const LOOKUP_TIMEOUT: Duration =
     MERGE_TIMEOUT.saturating_add(Duration::from_millis(100));
-/// For this long after a failed lookup, the node's fragments are looked up at their backups.
-const SUSPICION_PERIOD: Duration = Duration::from_secs(10);
 
 impl ResultIndex {
     /// Returns what the index holds for the cacheable stages of `plan`.
@@ -62,27 +60,28 @@ impl ResultIndex {
         request: Request,
         limit: Duration,
     ) -> Option<Bytes> {
+        let sent_at = Instant::now();
         let response = timeout(limit, send_request(&*self.peers, node_id, &[], request)).await;
         let response = response.ok().and_then(Result::ok);
-        if response.is_none() {
-            self.suspects.lock().insert(node_id, Instant::now() + SUSPICION_PERIOD);
+        match response {
+            Some(_) => self.suspects.record_response(node_id, sent_at),
+            None => self.suspects.record_failure(node_id, sent_at, Instant::now()),
         }
         response
     }
 
     pub(super) async fn choose_index_node(&self, index_key: u128) -> Option<NodeId> {
         for node_id in self.peers.list_index_nodes(index_key) {
-            if !self.is_suspected(node_id) && self.peers.is_eligible(node_id).await {
+            if self.is_available(node_id).await {
                 return Some(node_id);
             }
         }
         None
     }
 
-    fn is_suspected(&self, node_id: NodeId) -> bool {
-        let mut suspects = self.suspects.lock();
-        suspects.retain(|_, deadline| Instant::now() < *deadline);
-        suspects.contains_key(&node_id)
+    pub(super) async fn is_available(&self, node_id: NodeId) -> bool {
+        !self.suspects.is_suspected(node_id, Instant::now())
+            && self.peers.is_eligible(node_id).await
     }
 }
 

@@ -1,29 +1,37 @@
 //! Has a recurring query answered by the node that keeps its [state](crate::incremental).
 
+use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::client::LOOKUP_TIMEOUT;
 use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
 use bytes::Bytes;
 use datafusion::common::Result;
-use futures::join;
+use futures::StreamExt;
+use futures::future::{Either, select};
+use futures::stream::FuturesUnordered;
 use metrics::counter;
-use shoal_core::{QueryGraph, Tasks, TestSwitch, UserKey, WorkloadClass};
+use serde::{Deserialize, Serialize};
+use shoal_core::{NodeId, QueryGraph, Tasks, TestSwitch, UserKey, WorkloadClass};
 use shoal_planner::{PlanRef, Recurrence, SplitOptions, encode_constant_graph, plan_stages};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout, timeout_at};
 
 use super::{MAX_EMBEDDED_BYTES, Operation, Request, ResultIndex};
 use crate::batches::measure_batch;
-use crate::incremental::{GraphForm, evaluate_graph};
+use crate::incremental::{FileSet, GraphForm, evaluate_graph};
 use crate::shuffle::message::decode_message;
 use crate::shuffle::packing::{decode_page, encode_page};
 
 /// A longer run continues for the next query, and the cluster answers this one.
-const ANSWER_TIMEOUT: Duration = Duration::from_millis(600);
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(1800);
 const FORCED_ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(150);
+/// A driver that waits checks the evaluator at this interval. It asks the backup too if the evaluator
+/// has become slow, or does not answer a probe within [`PROBE_TIMEOUT`].
+const PROBE_INTERVAL: Duration = Duration::from_millis(80);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(120);
 /// Decoding more splits would take longer than the rest of a run.
 const MAX_DESCRIPTOR_BYTES: usize = 1 << 20;
 
@@ -35,13 +43,23 @@ pub enum EncodedGraph {
     Answer(QueryGraph, Duration),
 }
 
+/// A request for the result of `graph`.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Evaluation {
+    recurrence: Recurrence,
+    form: GraphForm,
+    graph: QueryGraph,
+    files: FileSet,
+    user: UserKey,
+}
+
 fn get_answer_timeout() -> Duration {
     if TestSwitch::ForceIncremental.is_enabled() { FORCED_ANSWER_TIMEOUT } else { ANSWER_TIMEOUT }
 }
 
 impl ResultIndex {
     /// Splits `plan` into a graph that computes only what the cluster has not cached. `recurrence`
-    /// describes the query if it may be evaluated incrementally.
+    /// describes the query if it may be evaluated incrementally. It times out at `deadline`.
     pub async fn encode_graph(
         &self,
         plan: PlanRef,
@@ -49,6 +67,7 @@ impl ResultIndex {
         result_schema: &Schema,
         recurrence: Option<Recurrence>,
         (class, user): (WorkloadClass, UserKey),
+        deadline: Instant,
     ) -> shoal_core::Result<EncodedGraph> {
         let split_plan = async || {
             let stages = plan_stages(Arc::clone(&plan), options)?;
@@ -62,10 +81,24 @@ impl ResultIndex {
         let form = match self.evaluated_keys.get(&key) {
             Some(form) => form,
             None => {
-                let (form, graph) = join!(self.report_run(&recurrence), split_plan());
-                let Some(form) = form else { return graph.map(EncodedGraph::Tasks) };
-                usual_graph = Some(graph?);
-                form
+                let form =
+                    match select(pin!(self.report_run(&recurrence)), pin!(split_plan())).await {
+                        Either::Left((Some(form @ GraphForm::Incremental), _)) => Some(form),
+                        Either::Left((form, graph)) => {
+                            usual_graph = Some(graph.await?);
+                            form
+                        }
+                        Either::Right((graph, form)) => {
+                            usual_graph = Some(graph?);
+                            form.await
+                        }
+                    };
+                match (form, usual_graph.take_if(|_| form.is_none())) {
+                    (Some(form), _) => form,
+                    (None, graph) => {
+                        return Ok(EncodedGraph::Tasks(graph.expect("it is set above")));
+                    }
+                }
             }
         };
         let graph = if form == GraphForm::Indexed {
@@ -79,8 +112,10 @@ impl ResultIndex {
             stages.and_then(|stages| stages.encode_graph(result_schema))
         };
         if let Ok(graph) = graph
-            && let Some((rows, compute_time)) =
-                self.request_result(recurrence, (form, graph), user).await
+            && let files = FileSet::from_plan(&plan)
+            && let evaluation = (Evaluation { recurrence, form, graph, files, user })
+            && let Ok(Some((rows, compute_time))) =
+                timeout_at(deadline.into(), self.request_result(evaluation)).await
             && let Ok(graph) = encode_constant_graph(rows, result_schema)
         {
             counter!("shoal_incremental_queries_total", "outcome" => "answered").increment(1);
@@ -102,38 +137,65 @@ impl ResultIndex {
         decode_message(response.await?).ok()?.1
     }
 
-    /// Returns the result of `graph` and its compute time, unless it has to be run after all.
-    async fn request_result(
-        &self,
-        recurrence: Recurrence,
-        (form, graph): (GraphForm, QueryGraph),
-        user: UserKey,
-    ) -> Option<(RecordBatch, Duration)> {
-        let tasks = graph.list_expected_stages().flat_map(|stage| match &stage.tasks {
+    /// Returns the result and its compute time, unless the graph has to be run after all.
+    async fn request_result(&self, evaluation: Evaluation) -> Option<(RecordBatch, Duration)> {
+        let tasks = evaluation.graph.list_expected_stages().flat_map(|stage| match &stage.tasks {
             Tasks::Scan(tasks) => &tasks[..],
             Tasks::Buckets(_) => &[],
         });
         if tasks.map(|task| task.descriptor.len()).sum::<usize>() > MAX_DESCRIPTOR_BYTES {
             return None;
         }
-        let index_key = recurrence.key;
-        let node_id = self.choose_index_node(index_key).await?;
-        let request =
-            Request { index_key, operation: Operation::Evaluate { recurrence, form, graph, user } };
-        let response =
-            self.query_node(node_id, request, get_answer_timeout() + TRANSFER_TIMEOUT).await;
-        let (mut batches, compute_time) =
-            decode_page(response.filter(|it| !it.is_empty())?).ok()?;
-        Some((batches.pop()?, compute_time))
+        let (index_key, mut responses) = (evaluation.recurrence.key, FuturesUnordered::new());
+        for node_id in self.peers.list_index_nodes(index_key) {
+            if !self.is_available(node_id).await {
+                continue;
+            } else if !responses.is_empty() {
+                counter!("shoal_incremental_hedges_total").increment(1);
+            }
+            let request = Request { index_key, operation: Operation::Evaluate(evaluation.clone()) };
+            let response =
+                self.query_node(node_id, request, get_answer_timeout() + TRANSFER_TIMEOUT);
+            responses.push(async move { (node_id, response.await) });
+            let mut stall = pin!(self.wait_for_stall(node_id, index_key));
+            while let Either::Left((Some((sender, response)), _)) =
+                select(responses.next(), &mut stall).await
+            {
+                match response {
+                    Some(page) if !page.is_empty() => {
+                        let (mut batches, compute_time) = decode_page(page).ok()?;
+                        return Some((batches.pop()?, compute_time));
+                    }
+                    Some(_) if sender == node_id => return None,
+                    _ => {}
+                }
+                if sender == node_id {
+                    break;
+                }
+            }
+        }
+        None
     }
 
-    /// The response is empty unless it has the result. No driver waits for a run in the background.
-    pub(super) async fn serve_evaluation(
-        &self,
-        recurrence: Recurrence,
-        (form, graph): (GraphForm, QueryGraph),
-        user: UserKey,
-    ) -> Result<Bytes> {
+    /// Returns once `node_id` is silent or slow.
+    async fn wait_for_stall(&self, node_id: NodeId, index_key: u128) {
+        // A test needs each answer to be incremental, also on a loaded machine.
+        let is_forced = TestSwitch::ForceIncremental.is_enabled();
+        loop {
+            sleep(if is_forced { FORCED_ANSWER_TIMEOUT } else { PROBE_INTERVAL }).await;
+            let probe = Request { index_key, operation: Operation::Probe };
+            if !self.peers.is_eligible(node_id).await
+                || self.query_node(node_id, probe, PROBE_TIMEOUT).await.is_none()
+            {
+                return;
+            }
+        }
+    }
+
+    /// The response is empty unless it has the result.
+    pub(super) async fn serve_evaluation(&self, evaluation: Evaluation) -> Result<Bytes> {
+        let (Evaluation { recurrence, form, graph, files, user }, arrived_at) =
+            (evaluation, Instant::now());
         let (executor, query) =
             (Arc::clone(&self.executor), self.recurrences.find_query(&recurrence));
         if self.recurrences.record_sighting(recurrence) != Some(form) {
@@ -141,7 +203,7 @@ impl ResultIndex {
         }
         let (states, awaited_query) = (Arc::clone(&self.states), Arc::clone(&query));
         let run = tokio::spawn(async move {
-            let outcome = evaluate_graph(&executor, &states, &query, graph, user).await;
+            let outcome = evaluate_graph(&executor, &states, &query, (graph, files), user).await;
             let rows =
                 outcome.inspect_err(|cause| tracing::debug!(%cause, "a query is not incremental"));
             let (rows, compute_time) = rows.ok()?;
@@ -156,7 +218,7 @@ impl ResultIndex {
                 Ok(Ok(Some((rows, compute_time)))) => encode_page(Some(rows), &compute_time),
                 _ => Ok(Bytes::new()),
             },
-            () = awaited_query.wait_for_background_run() => Ok(Bytes::new()),
+            () = awaited_query.wait_for_release(arrived_at) => Ok(Bytes::new()),
         }
     }
 }

@@ -11,9 +11,10 @@ mod client;
 mod evaluation;
 mod replication;
 mod server;
+mod suspects;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
@@ -23,12 +24,14 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
-use shoal_core::{NodeId, QueryGraph, UserKey, WorkloadClass};
+use shoal_core::{NodeId, UserKey, WorkloadClass};
 use shoal_planner::Recurrence;
 use shoal_scan::{ResultScope, ScanScope, ScopedResult};
 
 pub use self::evaluation::EncodedGraph;
+use self::evaluation::Evaluation;
 use self::replication::ReplicationState;
+use self::suspects::Suspects;
 use crate::batches::{concatenate_batches, measure_batch};
 use crate::incremental::{GraphForm, RecurrenceTable, StateReplica, StateStore};
 use crate::shuffle::packing::encode_page;
@@ -63,8 +66,7 @@ pub trait IndexPeers: Send + Sync {
 pub struct ResultIndex {
     executor: Arc<Executor>,
     peers: Arc<dyn IndexPeers>,
-    /// The nodes that have failed to answer, each with the time until which it is not asked.
-    suspects: Mutex<FxHashMap<NodeId, Instant>>,
+    suspects: Suspects,
     /// The fragments whose results this node has recently served or received as a replica.
     replications: Mutex<FxHashMap<u128, ReplicationState>>,
     recurrences: Arc<RecurrenceTable>,
@@ -93,9 +95,11 @@ enum Operation {
     /// A query is about to run. The response has a [`GraphForm`] if the receiver offers to evaluate it.
     Report(Recurrence),
     /// The response is empty, or a page with the result.
-    Evaluate { recurrence: Recurrence, form: GraphForm, graph: QueryGraph, user: UserKey },
+    Evaluate(Evaluation),
     /// The receiver is to continue from this state if it becomes the query's evaluator.
     Replicate(StateReplica),
+    /// The response is empty. It shows a driver that waits for an evaluation that the node is alive.
+    Probe,
 }
 
 #[derive(Serialize, Deserialize)]

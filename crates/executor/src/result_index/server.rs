@@ -51,9 +51,8 @@ impl ResultIndex {
             Operation::Report(recurrence) => {
                 return encode_message([], &self.recurrences.record_sighting(recurrence));
             }
-            Operation::Evaluate { recurrence, form, graph, user } => {
-                return self.serve_evaluation(recurrence, (form, graph), user).await;
-            }
+            Operation::Evaluate(evaluation) => return self.serve_evaluation(evaluation).await,
+            Operation::Probe => {}
             Operation::Replicate(replica) => {
                 let (states, recurrences) =
                     (Arc::clone(&self.states), Arc::clone(&self.recurrences));

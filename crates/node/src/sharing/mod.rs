@@ -241,7 +241,8 @@ impl Role {
     }
 
     /// Makes a leader, which has planned `graph`, a follower if another node has run or is running it.
-    pub(crate) async fn defer_to_peers(self, graph: &QueryGraph) -> Self {
+    /// The query times out at `deadline`.
+    pub(crate) async fn defer_to_peers(self, graph: &QueryGraph, deadline: Instant) -> Self {
         let Self::Leader(Leadership { execution, .. }) = &self else { return self };
         let Execution { entry, key, .. } = execution;
         let scanned_bytes = graph.list_expected_stages().map(|stage| match &stage.tasks {
@@ -255,7 +256,7 @@ impl Role {
         }
         // Followers bypass admission, so this one waits for the leader's.
         let (mut leader, mut state) = (None, RemoteState::Unadmitted);
-        let deadline = Instant::now() + LEADER_ADMISSION_TIMEOUT;
+        let deadline = deadline.min(Instant::now() + LEADER_ADMISSION_TIMEOUT);
         while matches!(state, RemoteState::Unadmitted) && Instant::now() < deadline {
             state = execution.sharing.find_remote_leader(*key, entry, &mut leader).await;
         }
@@ -303,6 +304,8 @@ impl Role {
             return;
         }
         _ = execution.entry.graph.set(graph.clone());
+        // It ends the polls of the peers that wait for the admission.
+        execution.entry.state.send_modify(|_| {});
         if let Progress::Finished(manifest) = progress {
             return execution.publish_outcome(Arc::clone(manifest));
         }

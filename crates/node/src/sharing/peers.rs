@@ -132,7 +132,11 @@ impl QuerySharing {
             return Ok(encode_value(&RemoteState::<Bytes>::Absent));
         };
         let mut states = entry.state.subscribe();
-        _ = timeout(POLL_PERIOD, states.wait_for(|it| !matches!(it, State::Running))).await;
+        let was_admitted = entry.graph.get().is_some();
+        let has_changed = |state: &State| {
+            !matches!(state, State::Running) || entry.graph.get().is_some() != was_admitted
+        };
+        _ = timeout(POLL_PERIOD, states.wait_for(has_changed)).await;
         let state = states.borrow().clone();
         Ok(encode_value(&match state {
             State::Idle | State::TooLarge => RemoteState::Absent,

@@ -470,9 +470,8 @@ impl NodeService {
             })
         };
         let planning = self.plan_memory.limit_planning(class, start_planning);
-        (request.cancellation.run_until_cancelled(planning).await).ok_or_else(|| {
-            Error::new(ErrorKind::Cancelled, "the query was cancelled in planning")
-        })?
+        (request.cancellation.run_until_cancelled(planning).await)
+            .ok_or_else(report_cancellation)?
     }
 
     pub(crate) async fn plan_submission(
@@ -493,6 +492,7 @@ impl NodeService {
         let result_index = Arc::clone(&self.result_index);
         let sharing = Arc::clone(&self.sharing);
         let limits = self.limiter.limits.load().get_limits(class, user);
+        let run_time = self.limiter.get_run_time(&session).min(retention);
         let plan = |request: QueryRequest| async move {
             let mut role = Role::Independent;
             let find_graph = |digest| {
@@ -516,6 +516,7 @@ impl NodeService {
                         &schema,
                         recurrence,
                         (class, user),
+                        started_at + run_time,
                     );
                     match graph.await? {
                         EncodedGraph::Tasks(graph) => graph,
@@ -533,7 +534,9 @@ impl NodeService {
         let (graph, role, parameters, catalog_time, snapshots, tables, listing_grants, write) =
             self.run_planning(request, plan).await?;
         let graph = self.plan_memory.admit_graph(graph, class, is_memory_short())?;
-        let role = role.defer_to_peers(&graph).await;
+        let deferral = role.defer_to_peers(&graph, started_at + run_time);
+        let role =
+            cancellation.run_until_cancelled(deferral).await.ok_or_else(report_cancellation)?;
         if let Role::Refused(error) = role {
             shoal_scheduler::count_refusal(class);
             return Err(error);
@@ -555,7 +558,7 @@ impl NodeService {
             query_log_days: parse_log_days(query_id).unwrap_or_default(),
             engine_version: ENGINE_VERSION.to_owned(),
             // A query that ran for longer would expire without an outcome.
-            statement_timeout: Some(self.limiter.get_run_time(&session).min(retention)),
+            statement_timeout: Some(run_time),
             takeover_timeout: session.get_takeover_timeout(),
             write,
             followed_key: role.get_followed_key(),
@@ -595,6 +598,10 @@ impl NodeService {
         let manifest_url = Some(self.ledger.get_manifest_url(manifest.header.query_id));
         QueryStatus { state, manifest_url, ..describe_running(&manifest.header, manifest.driver) }
     }
+}
+
+fn report_cancellation() -> Error {
+    Error::new(ErrorKind::Cancelled, "the query was cancelled in planning")
 }
 
 fn is_write_result(schema: &Schema) -> bool {
