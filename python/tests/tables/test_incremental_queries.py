@@ -1,5 +1,7 @@
 """Recurring queries are answered from their state and the changed rows, and stay exact."""
 
+import os
+import signal
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -13,11 +15,12 @@ import pyarrow.parquet as pq
 import pytest
 
 from shoal_tpch import commit_deletes
-from support.dashboards import START_TIME, Dashboard, Lake, run_query
+from support.dashboards import START_TIME, Dashboard, Lake, connect_viewer, run_query
 from support.nodes import get_metric, wait_until
 
 ANSWERS = 'shoal_incremental_queries_total{outcome="answered"}'
 BACKGROUND_RUNS = 'shoal_incremental_runs_total{mode="background"}'
+FOREGROUND_RUNS = 'shoal_incremental_runs_total{mode="foreground"}'
 COMPUTED_ROWS = "shoal_incremental_rows_total"
 REPLICAS = "shoal_incremental_replicas_total"
 UPDATED_CONSUMERS = "shoal_incremental_consumers_total"
@@ -320,21 +323,59 @@ def test_backup_continues_from_the_state_of_a_lost_evaluator(wallboard):
     wallboard.refresh_panels(PANELS)
 
 
-def test_cluster_answers_while_a_state_follows_a_large_commit(start_wallboard):
+def start_recurring_panel(start_wallboard) -> tuple[Wallboard, str]:
+    """Return nodes without test switches, and a panel that they answer incrementally."""
     wallboard, panel = start_wallboard(), f"SELECT kind, count(*) {FACTS} GROUP BY 1"
-    bounds = (START_TIME + timedelta(seconds=it) for it in count())
+    bounds = (START_TIME + timedelta(milliseconds=100 * it) for it in count())
     wallboard.advance_range = lambda: f"at >= '{next(bounds)}'"
     wait_until(lambda: wallboard.measure_refresh(panel, ANSWERS))
+    return wallboard, panel
+
+
+def test_state_follows_each_large_commit_once_for_all_viewers(start_wallboard):
+    wallboard, panel = start_recurring_panel(start_wallboard)
     wallboard.apply_change(wallboard.lake.append_late_rows)
     wait_until(lambda: wallboard.measure_refresh(panel, ANSWERS))
     assert wallboard.sum_metric(BACKGROUND_RUNS) == 1
 
+    def refresh_at_once(change, expected_run_count: int) -> None:
+        wallboard.apply_change(change)
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(wallboard.refresh_panels, [[panel]] * 4))
+        wait_until(lambda: wallboard.sum_metric(BACKGROUND_RUNS) == expected_run_count)
+
     row_count = wallboard.sum_metric(COMPUTED_ROWS)
-    wallboard.apply_change(wallboard.lake.append_large_file)
-    assert wallboard.measure_refresh(panel, ANSWERS) == 0
-    wait_until(lambda: wallboard.sum_metric(BACKGROUND_RUNS) == 2)
+    refresh_at_once(wallboard.lake.append_large_file, 2)
     wait_until(lambda: wallboard.measure_refresh(panel, ANSWERS))
     assert wallboard.sum_metric(COMPUTED_ROWS) - row_count < 1_200_000 + LARGE_ROW_COUNT / 2
+
+    with connect_viewer(wallboard.nodes[0][0]) as late_viewer:
+        late_viewer.execute("SET TimeZone = 'UTC'; BEGIN ISOLATION LEVEL REPEATABLE READ")
+        sql = panel.format(range=wallboard.advance_range())
+        expected = late_viewer.execute(sql).fetchall()
+        refresh_at_once(wallboard.lake.compact_files, 3)
+        # Another text, so that no finished query is reused.
+        assert set(late_viewer.execute(f"{sql} ".replace("BY 1", "BY  1"))) == set(expected)
+    wait_until(lambda: wallboard.measure_refresh(panel, ANSWERS))
+    assert wallboard.sum_metric(BACKGROUND_RUNS) == 3
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_backup_runs_the_first_refresh_after_a_fault_from_its_replica(start_wallboard, fault):
+    wallboard, panel = start_recurring_panel(start_wallboard)
+    wait_until(lambda: wallboard.sum_metric(REPLICAS))
+    wallboard.nodes.sort(key=lambda it: get_metric(it[0], BACKGROUND_RUNS))
+    evaluator, _ = wallboard.nodes.pop()
+    wallboard.apply_change(wallboard.lake.delete_keys)
+    run_count = wallboard.sum_metric(FOREGROUND_RUNS)
+    os.kill(evaluator["pid"], fault)
+    try:
+        wallboard.refresh_panels([panel])
+        wait_until(lambda: wallboard.sum_metric(FOREGROUND_RUNS) > run_count)
+    finally:
+        os.kill(evaluator["pid"], signal.SIGKILL)
+    assert wallboard.sum_metric(BACKGROUND_RUNS) == 0
+    assert wallboard.sum_metric(COMPUTED_ROWS) < LARGE_ROW_COUNT / 20
 
 
 def test_recurring_query_becomes_incremental_and_reports_its_own_errors(start_wallboard):

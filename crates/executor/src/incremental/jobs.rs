@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use datafusion::common::Result;
-use futures::future::{Either, select};
+use futures::future::{Either, select, try_join_all};
 use futures::{StreamExt, TryStreamExt};
 use shoal_core::{Priority, QueryAccount, TestSwitch, UserKey, WorkloadClass};
 use shoal_scan::TableScanExec;
@@ -29,6 +29,8 @@ use crate::{Executor, wrap_error};
 const MAX_FOREGROUND_ROW_COUNT: u64 = 4 << 20;
 /// A row of a new file counts as this many, because it has to be read and decoded.
 const NEW_ROW_WEIGHT: u64 = 4;
+/// Each holds up to 64 MiB of loaded row groups.
+const MAX_LOAD_JOB_COUNT: usize = 4;
 /// A run in the foreground precedes the queries of this period. If it waited for their backlog, its
 /// driver would time out, and add the query's tasks to that backlog.
 const FOREGROUND_LEAD: Duration = Duration::from_secs(3);
@@ -38,7 +40,7 @@ const FIRST_RUN_DELAY: Duration = Duration::from_secs(1);
 /// It bounds each of the two. A first run may read all its files from the store.
 pub(super) const RUN_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// The jobs of one run. Only one of them is runnable at a time.
+/// The jobs of one run. Only those that load new files run concurrently.
 pub(super) struct JobRunner {
     pub(super) executor: Arc<Executor>,
     account: Arc<QueryAccount>,
@@ -125,7 +127,7 @@ impl JobRunner {
     }
 
     /// In the background, caches the columns of `scan` for those of `row_sets` that are not `known`.
-    /// Other queries share them, so this job is not part of the run's measured time.
+    /// Other queries share them, so these jobs are not part of the run's measured time.
     pub(super) async fn load_new_rows(
         &self,
         scan: &TableScanExec,
@@ -135,10 +137,19 @@ impl JobRunner {
         let Some(share) = self.background_share.get() else { return Ok(()) };
         let new_sets = row_sets.iter().filter(|(key, _)| !known.contains_key(key));
         let splits = new_sets.filter_map(|(_, it)| it.rows.confine_split(&it.split));
-        let segments = scan.with_splits(splits.collect());
-        let segments = segments.read_segments(Arc::clone(&self.executor.scan));
-        let loading = yield_between_batches(segments.boxed()).try_for_each(async |_| Ok(()));
-        self.run_job(Arc::clone(share), loading).await.map_err(wrap_error)
+        // Each job waits for the store or a peer between its rounds, and viewers wait for all of them.
+        let mut parts =
+            vec![Vec::new(); self.executor.pool.get_slot_count().clamp(2, MAX_LOAD_JOB_COUNT)];
+        for (split, index) in splits.zip((0..parts.len()).cycle()) {
+            parts[index].push(split);
+        }
+        let load_splits = |splits| {
+            let segments = scan.with_splits(splits).read_segments(Arc::clone(&self.executor.scan));
+            let loading = yield_between_batches(segments.boxed()).try_for_each(async |_| Ok(()));
+            self.run_job(Arc::clone(share), loading)
+        };
+        parts.retain(|splits| !splits.is_empty());
+        try_join_all(parts.into_iter().map(load_splits)).await.map(drop).map_err(wrap_error)
     }
 
     fn create_share(&self, unix_time: Duration) -> Arc<QueryShare> {

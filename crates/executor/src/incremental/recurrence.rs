@@ -50,6 +50,10 @@ const MIN_EXCLUSION_TIME: Duration = Duration::from_secs(15);
 const EXCLUSION_TIME_PER_WASTED_TIME: u32 = 50;
 const MAX_EXCLUSION_TIME: Duration = Duration::from_secs(3600);
 const MAX_EXCLUSION_DOUBLINGS: u32 = 7;
+/// Earlier failures no longer count after this long without an exclusion.
+const FAILURE_EXPIRY_TIME: Duration = Duration::from_secs(600);
+/// An eviction wastes one part in this many of the state's compute time, as memory may be short briefly.
+const EVICTION_DISCOUNT: u32 = 10;
 /// A first run waits for its input for about two thirds of its time.
 const THREADS_PER_FIRST_RUN: usize = 2;
 /// Those of a dashboard arrive together.
@@ -100,6 +104,8 @@ struct QueryHistory {
     /// The compute time of recent runs in the foreground.
     run_time: Duration,
     catch_up_time: Option<Duration>,
+    /// The compute time of the run that created the state on this node.
+    build_time: Duration,
     /// The number of [`QueuedRun`]s.
     queued_count: u32,
     excess_time: Duration,
@@ -139,10 +145,8 @@ impl RecurrenceTable {
     pub(crate) fn record_sighting(&self, recurrence: Recurrence) -> Option<GraphForm> {
         let (query, now) = (self.find_query(&recurrence), Instant::now());
         let mut history = query.history.lock();
-        let decay = (-(now - history.seen_at).div_duration_f32(SIGHTING_DECAY_TIME)).exp();
-        history.sighting_count = (history.sighting_count * decay)
-            .max(std::mem::take(&mut history.inherited_count))
-            + 1.0;
+        history.sighting_count =
+            history.count_sightings(now).max(std::mem::take(&mut history.inherited_count)) + 1.0;
         (history.recurrence, history.seen_at) = (recurrence, now);
         // A run that is overdue is expected to need as long again.
         let remaining_time = query
@@ -179,6 +183,13 @@ impl RecurrenceTable {
     }
 }
 
+impl QueryHistory {
+    fn count_sightings(&self, now: Instant) -> f32 {
+        let idle_time = now.saturating_duration_since(self.seen_at);
+        self.sighting_count * (-idle_time.div_duration_f32(SIGHTING_DECAY_TIME)).exp()
+    }
+}
+
 impl RecurringQuery {
     fn new(recurrence: Recurrence, permits: &Arc<Permits>) -> Self {
         let history = QueryHistory {
@@ -191,6 +202,7 @@ impl RecurringQuery {
             files: FileHistory::default(),
             run_time: Duration::ZERO,
             catch_up_time: None,
+            build_time: Duration::ZERO,
             queued_count: 0,
             excess_time: Duration::ZERO,
             owed_run_count: 0,
@@ -206,8 +218,20 @@ impl RecurringQuery {
         }
     }
 
-    pub(super) fn record_eviction(&self) {
+    /// Returns the CPU-seconds that the state is expected to save in [`SIGHTING_DECAY_TIME`].
+    pub(super) fn estimate_benefit(&self, now: Instant) -> f32 {
+        let history = self.history.lock();
+        history.count_sightings(now) * history.build_time.max(MAX_REBUILD_TIME).as_secs_f32()
+    }
+
+    pub(super) fn record_expiry(&self) {
         self.history.lock().has_state = false;
+    }
+
+    /// It counts as a failure. Otherwise the queries whose states do not fit would be built in turn.
+    pub(super) fn record_eviction(&self) {
+        let build_time = self.history.lock().build_time;
+        self.record_failure(build_time / EVICTION_DISCOUNT);
     }
 
     /// Returns what identifies the query and its graph at another node.
@@ -331,6 +355,9 @@ impl RunGuard<'_> {
     /// Returns whether the state is worth keeping.
     pub(super) fn record_success(&mut self, compute_time: Duration, is_reused: bool) -> bool {
         let mut history = self.query.history.lock();
+        if history.excluded_until.elapsed() > FAILURE_EXPIRY_TIME {
+            history.failure_count = 0;
+        }
         history.files.record_run(std::mem::take(&mut self.files), self.catch_up.is_some());
         if let Some(catch_up) = &self.catch_up {
             history.catch_up_time = catch_up.record_end();
@@ -347,6 +374,8 @@ impl RunGuard<'_> {
                 true => history.owed_run_count + RUNS_PER_REBUILD,
                 false => history.owed_run_count.saturating_sub(1),
             };
+        } else {
+            history.build_time = history.build_time.max(compute_time);
         }
         let is_rebuilt_often = history.owed_run_count > MAX_OWED_RUN_COUNT;
         if is_rebuilt_often {
@@ -368,7 +397,44 @@ impl Drop for RunGuard<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::pin::pin;
+
+    use futures::poll;
+
     use super::*;
+
+    async fn create_state(table: &RecurrenceTable) -> Arc<RecurringQuery> {
+        while table.record_sighting(Recurrence::default()).is_none() {}
+        let query = table.find_query(&Recurrence::default());
+        let mut run = query.start_run(FileSet::default()).await.unwrap();
+        assert!(run.is_first_run() && run.record_success(Duration::from_secs(1), false));
+        drop(run);
+        query
+    }
+
+    #[tokio::test]
+    async fn viewers_wait_for_a_catch_up_unless_it_is_expected_to_end_too_late() {
+        for (previous_millis, should_wait) in [(900, true), (60_000, false)] {
+            let table = RecurrenceTable::new(1);
+            let query = create_state(&table).await;
+            query.history.lock().catch_up_time = Some(Duration::from_millis(previous_millis));
+            let mut run = query.start_run(FileSet::default()).await.unwrap();
+            run.start_catch_up().await;
+            let mut next_run = pin!(query.start_run(FileSet::default()));
+            assert_eq!(poll!(&mut next_run).is_pending(), should_wait);
+            assert_eq!(table.record_sighting(Recurrence::default()).is_some(), should_wait);
+            assert!(run.record_success(Duration::ZERO, true));
+            drop(run);
+            assert!(!should_wait || next_run.await.is_some_and(|it| !it.is_in_background()));
+        }
+    }
+
+    #[tokio::test]
+    async fn evicted_state_is_not_built_again_at_once() {
+        let table = RecurrenceTable::new(1);
+        create_state(&table).await.record_eviction();
+        assert!(table.record_sighting(Recurrence::default()).is_none());
+    }
 
     #[tokio::test]
     async fn failed_run_is_excluded_for_its_cpu_time_and_not_for_its_waits() {

@@ -165,20 +165,26 @@ impl StateStore {
         self.entries.lock().remove(&key);
     }
 
-    /// Removes the idle states, and then those with the greatest product of size and idle time until the
-    /// rest fits. Call it regularly, because the cache's capacity changes.
+    /// Removes the idle states, and then those that save the least for their size, until the rest
+    /// fits. A replica saves nothing until it is used. Call it regularly, because the cache's capacity changes.
     pub(crate) fn evict_states(&self) {
         let limit_bytes = self.context.get_cache_capacity() / CACHE_SHARE_DIVISOR;
         let (mut entries, now) = (self.entries.lock(), Instant::now());
         let idle = entries.extract_if(|_, entry| now - entry.used_at > IDLE_TIMEOUT);
-        idle.for_each(|(_, entry)| entry.query.record_eviction());
+        idle.for_each(|(_, entry)| entry.query.record_expiry());
         let mut total_bytes: u64 = entries.values().map(|entry| entry.size_bytes).sum();
-        let rank_entry = |it: &Entry| u128::from(it.size_bytes) * (now - it.used_at).as_micros();
+        let rank_entry =
+            |it: &Entry| (!it.is_replica, it.query.estimate_benefit(now) / it.size_bytes as f32);
         while total_bytes > limit_bytes
-            && let Some((&key, entry)) = entries.iter().max_by_key(|(_, entry)| rank_entry(entry))
+            && let ranks = entries.iter().map(|(key, entry)| (rank_entry(entry), key, entry))
+            && let Some((_, &key, entry)) = ranks.reduce(|a, b| if b.0 < a.0 { b } else { a })
         {
             total_bytes -= entry.size_bytes;
-            entry.query.record_eviction();
+            counter!("shoal_incremental_evictions_total").increment(1);
+            match entry.is_replica {
+                true => entry.query.record_expiry(),
+                false => entry.query.record_eviction(),
+            }
             entries.remove(&key);
         }
         self.context.set_reserved_cache_bytes(total_bytes);
