@@ -326,8 +326,8 @@ def test_backup_continues_from_the_state_of_a_lost_evaluator(wallboard):
 def start_recurring_panel(start_wallboard) -> tuple[Wallboard, str]:
     """Return nodes without test switches, and a panel that they answer incrementally."""
     wallboard, panel = start_wallboard(), f"SELECT kind, count(*) {FACTS} GROUP BY 1"
-    bounds = (START_TIME + timedelta(milliseconds=100 * it) for it in count())
-    wallboard.advance_range = lambda: f"at >= '{next(bounds)}'"
+    offsets = count(0, 100)
+    wallboard.advance_range = lambda: f"at >= '{START_TIME + timedelta(milliseconds=next(offsets))}'"
     wait_until(lambda: wallboard.measure_refresh(panel, ANSWERS))
     return wallboard, panel
 

@@ -11,18 +11,24 @@ use shoal_planner::PlanRef;
 use shoal_scan::TableScanExec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// After this time, a removed file can be read only because of a rollback.
-const RETIREMENT_PERIOD: Duration = Duration::from_secs(10);
+/// After this time, a request for the earlier files is taken for a rollback.
+const TRANSITION_PERIOD: Duration = Duration::from_secs(10);
 
 /// The sorted hashes of the files that a query reads. A collision only sends a query to the cluster.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct FileSet(Vec<u64>);
 
-/// The files of a query's last run, and those that its recent catch-ups have removed.
+/// The files of a query's last run, and the changes of its recent catch-ups.
 #[derive(Default)]
 pub(super) struct FileHistory {
     current: FileSet,
-    retired: Vec<(Instant, FileSet)>,
+    transitions: Vec<Transition>,
+}
+
+struct Transition {
+    ended_at: Instant,
+    added: FileSet,
+    removed: FileSet,
 }
 
 impl FileSet {
@@ -42,25 +48,57 @@ impl FileSet {
     fn has_file(&self, hash: &u64) -> bool {
         self.0.binary_search(hash).is_ok()
     }
+
+    fn has_all_files(&self, other: &Self) -> bool {
+        other.0.iter().all(|hash| self.has_file(hash))
+    }
+
+    fn subtract_files(&self, other: &Self) -> Self {
+        Self(self.0.iter().copied().filter(|hash| !other.has_file(hash)).collect())
+    }
 }
 
 impl FileHistory {
     pub(super) fn record_run(&mut self, files: FileSet, is_catch_up: bool) {
-        let mut earlier = std::mem::replace(&mut self.current, files);
-        self.retired.retain(|(time, _)| time.elapsed() < RETIREMENT_PERIOD);
+        self.transitions.retain(|it| it.ended_at.elapsed() < TRANSITION_PERIOD);
         if is_catch_up {
-            earlier.0.retain(|hash| !self.current.has_file(hash));
-            self.retired.push((Instant::now(), earlier));
+            let (added, removed) =
+                (files.subtract_files(&self.current), self.current.subtract_files(&files));
+            self.transitions.push(Transition { ended_at: Instant::now(), added, removed });
         }
+        self.current = files;
     }
 
-    /// Returns whether `files` has some that a recent catch-up removed, and lacks some of the last run.
-    /// A request that only has an earlier start of its range lacks none.
+    /// Returns whether `files` lacks some that a recent catch-up added, unless a later commit may have
+    /// replaced those: `files` then has a new one, and none that the catch-up removed.
     pub(super) fn is_outdated(&self, files: &FileSet) -> bool {
-        let has_retired_file = |(time, retired): &(Instant, FileSet)| {
-            time.elapsed() < RETIREMENT_PERIOD && retired.0.iter().any(|it| files.has_file(it))
+        self.transitions.iter().any(|Transition { ended_at, added, removed }| {
+            ended_at.elapsed() < TRANSITION_PERIOD
+                && added.0.iter().any(|it| self.current.has_file(it) && !files.has_file(it))
+                && (removed.0.iter().any(|it| files.has_file(it))
+                    || self.current.has_all_files(files))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_snapshots_before_a_catch_up_are_outdated() {
+        let is_outdated = |earlier: &[u64], later: &[u64], requested: &[u64]| {
+            let mut history = FileHistory::default();
+            history.record_run(FileSet(earlier.to_vec()), false);
+            history.record_run(FileSet(later.to_vec()), true);
+            history.is_outdated(&FileSet(requested.to_vec()))
         };
-        self.retired.iter().any(has_retired_file)
-            && !self.current.0.iter().all(|hash| files.has_file(hash))
+        // File 5 replaces files 2 and 3, and file 4, which no run has read.
+        assert!(is_outdated(&[1, 2, 3], &[1, 5], &[1, 2, 3, 4]));
+        assert!(!is_outdated(&[1, 2, 3], &[1, 5], &[1, 5, 6]));
+        assert!(!is_outdated(&[1, 2, 3], &[1, 5], &[1, 6]));
+        // File 3 is appended while file 1 leaves the range.
+        assert!(is_outdated(&[1, 2], &[2, 3], &[2]));
+        assert!(!is_outdated(&[1, 2], &[2, 3], &[1, 2, 3]));
     }
 }
