@@ -65,6 +65,7 @@ mod new_files;
 mod page_stream;
 mod pages;
 mod peer_reads;
+mod prefetch;
 mod projection;
 mod pruning;
 mod ranges;
@@ -104,6 +105,7 @@ pub use fragment_cache::{
 };
 pub use int96::has_undeclared_zone;
 pub use peer_reads::{ColumnPeers, PeerRequest, PeerRole};
+pub use prefetch::PrefetchedFile;
 pub use ranges::{ColumnRange, declare_ranges, remove_pruning_columns, remove_split_details};
 pub use read_counts::ReadCounter;
 pub use row_mask::RowMask;

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// After this time, a request for the earlier files is taken for a rollback.
 const TRANSITION_PERIOD: Duration = Duration::from_secs(10);
 
-/// The sorted hashes of the files that a query reads. A collision only sends a query to the cluster.
+/// The sorted hashes of the data and delete files that a query reads. A collision only sends a query to the cluster.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct FileSet(Vec<u64>);
 
@@ -31,21 +31,34 @@ struct Transition {
     removed: FileSet,
 }
 
+pub(super) fn hash_file(url: &str, generation: u64) -> u64 {
+    xxh3_64_with_seed(url.as_bytes(), generation)
+}
+
+pub(super) fn visit_scans(plan: &PlanRef, mut visit: impl FnMut(&TableScanExec)) {
+    _ = plan.apply(|operator| {
+        operator.downcast_ref().into_iter().for_each(&mut visit);
+        Ok(TreeNodeRecursion::Continue)
+    });
+}
+
 impl FileSet {
     pub(crate) fn from_plan(plan: &PlanRef) -> Self {
         let mut hashes = Vec::new();
-        _ = plan.apply(|operator| {
-            let splits = operator.downcast_ref().map_or(&[][..], TableScanExec::get_splits);
-            let splits = splits.iter();
-            hashes.extend(splits.map(|it| xxh3_64_with_seed(it.url.as_bytes(), it.generation)));
-            Ok(TreeNodeRecursion::Continue)
+        visit_scans(plan, |scan| {
+            hashes.extend(scan.get_splits().iter().map(|it| hash_file(&it.url, it.generation)));
+            hashes.extend(scan.list_delete_files().map(|it| hash_file(&it.url, it.generation)));
         });
         hashes.sort_unstable();
         hashes.dedup();
         Self(hashes)
     }
 
-    fn has_file(&self, hash: &u64) -> bool {
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(super) fn has_file(&self, hash: &u64) -> bool {
         self.0.binary_search(hash).is_ok()
     }
 
@@ -59,6 +72,11 @@ impl FileSet {
 }
 
 impl FileHistory {
+    /// Returns those of `files` that the last run did not have.
+    pub(super) fn find_new_files(&self, files: &FileSet) -> FileSet {
+        files.subtract_files(&self.current)
+    }
+
     pub(super) fn record_run(&mut self, files: FileSet, is_catch_up: bool) {
         self.transitions.retain(|it| it.ended_at.elapsed() < TRANSITION_PERIOD);
         if is_catch_up {

@@ -4,19 +4,21 @@
 //! of a zone makes all of a node's runs costly at once, and admission does not count them. So such a run
 //! continues in the *background*, as a [catch-up](super::catch_ups) with the rank of a new query.
 
-use std::future::poll_fn;
+use std::future::{poll_fn, ready};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use datafusion::common::Result;
-use futures::future::{Either, select, try_join_all};
-use futures::{StreamExt, TryStreamExt};
+use futures::future::{BoxFuture, Either, select, try_join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use shoal_core::{Priority, QueryAccount, TestSwitch, UserKey, WorkloadClass};
-use shoal_scan::TableScanExec;
+use shoal_scan::{Split, TableScanExec};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, SetOnce};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::recurrence::RunGuard;
@@ -51,10 +53,18 @@ pub(super) struct JobRunner {
     background_request: Notify,
     /// Set once the run may continue in the background.
     background_share: SetOnce<Arc<QueryShare>>,
+    is_first_run: bool,
+    /// The loads that [`Self::count_new_rows`] has started. They end with the run.
+    early_loads: Mutex<JoinSet<Result<()>>>,
 }
 
 impl JobRunner {
-    pub(super) fn new(executor: Arc<Executor>, account: Arc<QueryAccount>, user: UserKey) -> Self {
+    pub(super) fn new(
+        executor: Arc<Executor>,
+        account: Arc<QueryAccount>,
+        user: UserKey,
+        run: &RunGuard,
+    ) -> Self {
         let (foreground_row_count, background_request, background_share) = Default::default();
         let runtime = Handle::current();
         Self {
@@ -65,6 +75,8 @@ impl JobRunner {
             foreground_row_count,
             background_request,
             background_share,
+            is_first_run: run.is_first_run(),
+            early_loads: Mutex::default(),
         }
     }
 
@@ -113,17 +125,25 @@ impl JobRunner {
         }
     }
 
-    /// The same for the rows of those of `splits` whose keys are not known to the state.
+    /// The same for the rows of those of `splits` whose keys are not known to the state. A catch-up
+    /// then starts to load their columns of `scan`, while the caller finds their deletes and time ranges.
     pub(super) async fn count_new_rows(
         &self,
+        scan: &TableScanExec,
         splits: &[KeyedSplit<'_>],
         is_known: impl Fn(&u128) -> bool,
     ) {
-        let new_splits = splits.iter().filter(|(key, _)| !is_known(key));
-        let row_count = new_splits.map(|(_, it)| it.row_count).fold(0, u64::saturating_add);
+        let new_splits =
+            Vec::from_iter(splits.iter().filter(|(key, _)| !is_known(key)).map(|it| it.1));
+        let row_count = new_splits.iter().map(|it| it.row_count).fold(0, u64::saturating_add);
         let is_forced = TestSwitch::ForceIncremental.is_enabled();
         let weight = if is_forced { u64::MAX } else { NEW_ROW_WEIGHT };
         self.count_rows(row_count.saturating_mul(weight)).await;
+        if !self.is_first_run {
+            let splits =
+                new_splits.into_iter().map(|it| Split { deletes: Vec::new(), ..it.clone() });
+            self.early_loads.lock().spawn_on(self.load_splits(scan, splits), &self.runtime);
+        }
     }
 
     /// In the background, caches the columns of `scan` for those of `row_sets` that are not `known`.
@@ -134,22 +154,29 @@ impl JobRunner {
         row_sets: &RowSets,
         known: &RowSets,
     ) -> Result<()> {
-        let Some(share) = self.background_share.get() else { return Ok(()) };
         let new_sets = row_sets.iter().filter(|(key, _)| !known.contains_key(key));
         let splits = new_sets.filter_map(|(_, it)| it.rows.confine_split(&it.split));
+        self.load_splits(scan, splits).await
+    }
+
+    /// Does nothing in the foreground.
+    fn load_splits(
+        &self,
+        scan: &TableScanExec,
+        splits: impl Iterator<Item = Split>,
+    ) -> BoxFuture<'static, Result<()>> {
+        let Some(share) = self.background_share.get() else { return ready(Ok(())).boxed() };
         // Each job waits for the store or a peer between its rounds, and viewers wait for all of them.
-        let mut parts =
-            vec![Vec::new(); self.executor.pool.get_slot_count().clamp(2, MAX_LOAD_JOB_COUNT)];
-        for (split, index) in splits.zip((0..parts.len()).cycle()) {
-            parts[index].push(split);
-        }
-        let load_splits = |splits| {
+        let job_count = self.executor.pool.get_slot_count().clamp(2, MAX_LOAD_JOB_COUNT);
+        let mut parts = vec![Vec::new(); job_count];
+        splits.enumerate().for_each(|(index, split)| parts[index % job_count].push(split));
+        let load_part = |splits| {
             let segments = scan.with_splits(splits).read_segments(Arc::clone(&self.executor.scan));
             let loading = yield_between_batches(segments.boxed()).try_for_each(async |_| Ok(()));
             self.run_job(Arc::clone(share), loading)
         };
-        parts.retain(|splits| !splits.is_empty());
-        try_join_all(parts.into_iter().map(load_splits)).await.map(drop).map_err(wrap_error)
+        let loads = parts.into_iter().filter(|splits| !splits.is_empty()).map(load_part);
+        try_join_all(loads).map(|outcome| outcome.map(drop).map_err(wrap_error)).boxed()
     }
 
     fn create_share(&self, unix_time: Duration) -> Arc<QueryShare> {
@@ -158,16 +185,17 @@ impl JobRunner {
         self.executor.pool.create_share(Arc::clone(&self.account), priority, self.user)
     }
 
-    async fn run_job<T: Send + 'static>(
+    fn run_job<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
         &self,
         share: Arc<QueryShare>,
-        future: impl Future<Output = T> + Send + 'static,
-    ) -> T {
+        future: F,
+    ) -> impl Future<Output = T> + use<T, F> {
         let (runtime, mut future) = (self.runtime.clone(), Box::pin(future));
         let job = poll_fn(move |context| {
             let _runtime = runtime.enter();
             future.as_mut().poll(context)
         });
-        self.executor.pool.run_job(share, job).await.0
+        let executor = Arc::clone(&self.executor);
+        async move { executor.pool.run_job(share, job).await.0 }
     }
 }

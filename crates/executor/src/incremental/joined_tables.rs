@@ -47,7 +47,7 @@ impl JoinedTables<'_> {
         for (JoinedTable { scan, reader, .. }, earlier) in zip(self.tables, &mut earlier.0) {
             let splits = scan.get_splits().iter().collect();
             let splits = select_splits(self.scan_context, reader, scan, splits).await?;
-            self.jobs.count_new_rows(&splits, |key| earlier.contains_key(key)).await;
+            self.jobs.count_new_rows(scan, &splits, |key| earlier.contains_key(key)).await;
             let row_sets = read_row_sets(self.scan_context, reader, splits, earlier).await?;
             if !earlier.is_empty() {
                 self.jobs.load_new_rows(scan, &row_sets, earlier).await?;

@@ -21,6 +21,7 @@ mod joined_tables;
 mod keyed_rows;
 mod list_order;
 mod outputs;
+mod prefetch;
 mod recurrence;
 mod reduction;
 mod row_sets;
@@ -38,6 +39,7 @@ use shoal_core::{QueryGraph, QueryId, Resource, UserKey, WorkloadClass};
 pub(crate) use self::file_sets::FileSet;
 use self::graph::GraphRun;
 use self::jobs::JobRunner;
+use self::prefetch::{find_new_files, hold_files};
 pub(crate) use self::recurrence::{GraphForm, RecurrenceTable, RecurringQuery};
 use self::row_sets::ScanTooLarge;
 pub(crate) use self::states::{StateReplica, StateStore, StateTransfer};
@@ -68,14 +70,17 @@ pub(crate) async fn evaluate_graph(
         None,
     )?;
 
+    let new_files = find_new_files(executor, &graph, &run.find_new_files())?;
+
     // A run that fails or is dropped leaves no state.
     let earlier = states.take_state(query.state_key).unwrap_or_default();
-    let jobs = Arc::new(JobRunner::new(Arc::clone(executor), Arc::clone(&account), user));
+    let jobs = Arc::new(JobRunner::new(Arc::clone(executor), Arc::clone(&account), user, &run));
     let evaluation = GraphRun::new(Arc::clone(&jobs), context, earlier).run_graph(graph);
     let total_time = Arc::clone(&run.cpu_time);
     let evaluation = observe_cpu_time(evaluation, move |time| *total_time.lock() += time);
     let outcome = tokio::select! {
         outcome = jobs.run_evaluation(&mut run, evaluation) => outcome.flatten(),
+        outcome = Arc::clone(&account).poll_in_scope(hold_files(executor, new_files)) => outcome,
         cause = wait_for_stop(&account) => Err(wrap_error(cause)),
     };
     let cpu_time = *run.cpu_time.lock();

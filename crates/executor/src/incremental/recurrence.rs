@@ -336,6 +336,14 @@ impl RunGuard<'_> {
         !self.first_run_permits.is_empty()
     }
 
+    /// Returns the files that the state lacks. A first run opens its files as it reaches them.
+    pub(super) fn find_new_files(&self) -> FileSet {
+        match self.is_first_run() {
+            true => FileSet::default(),
+            false => self.query.history.lock().files.find_new_files(&self.files),
+        }
+    }
+
     pub(super) fn is_in_background(&self) -> bool {
         self.is_first_run() || self.catch_up.is_some()
     }

@@ -105,7 +105,7 @@ impl ScanStage<'_> {
         let JoinedTables { scan_context, context, .. } = self.joins;
         let mut splits = select_splits(scan_context, self.reader, self.scan, splits).await?;
         let is_known = |key: &u128| earlier.iter().any(|it| it.row_sets.contains_key(key));
-        self.joins.jobs.count_new_rows(&splits, is_known).await;
+        self.joins.jobs.count_new_rows(self.scan, &splits, is_known).await;
         let later = self.joins.read_rows(&mut joined_rows).await?;
         // An error in the rows of the earlier run, such as an evicted file, only discards its output.
         let keys = match earlier.is_empty() {
