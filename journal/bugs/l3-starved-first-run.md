@@ -16,5 +16,4 @@ That run also has the new admission, so the two changes were not measured apart.
 **Open,** with no fix tried and no test yet:
 
 - A `max` above a window discards the stage's one partition when its row leaves the range (`scan_stage.rs`).
-- A backup's replica does not count as a state, so a slow evaluator's panels run in full until the backup has had eight sightings and a first run.
-- Viewers share nothing while a state is rebuilt, as after a compaction. The simulator has no evaluator.
+- The simulator has no evaluator.
