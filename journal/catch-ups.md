@@ -27,7 +27,18 @@ No option changes how a state is updated, so none adds a way to answer.
 
 Each is one run on eight exclusive cores of a busy machine, with the `s3` profile. Sampled answers matched DuckDB. "Waiting" is a build without the early requests and the new eviction.
 
-FIGURES
+| | `54bd82ca` | Waiting | All changes |
+|---|--:|--:|--:|
+| **`wallboard`,** three nodes of two threads, 8 dashboards with 6 viewers each, 55 s with a compaction: requests declined | 157 | 30 | 29 |
+| p50; p99, in ms | 374; 1,732 | 357; 1,533 | 380; 1,441 |
+| CPU ms a query | 32 | 31 | 33 |
+| Elapsed ms of a refresh, the median of twelve means of 10 s | | 57 | 45 |
+| **`slow_evaluator_raises_p99`** at half size, six nodes: p99 in s, against about 0.25 when healthy | 1.98 | 0.60 | 0.57 |
+| Refused, of 1,566 | 47 | 0 | 0 |
+
+So the declined requests fall to a fifth, but **the tail of this small cluster improves by only a sixth, and its CPU use not at all:** it refused nothing before, and a quarter of its queries are not
+incremental. The early requests gain about 12 ms, which may be noise. Catch-ups still take up to 1.4 s for under 0.2 s of CPU, and why is unknown.
+A slow evaluator still raises p99 by 2.3 times, where 1.5 is promised. `overload_disables_incremental_state` passed with "Waiting", and was not repeated.
 
 ## Costs
 
@@ -39,7 +50,7 @@ FIGURES
 
 - A first run still shares nothing with its viewers, so a state over 16 MiB costs full runs when its evaluator is lost.
 - Evaluators are still chosen by hash alone. With 18 panels on six nodes, their CPU use ranged from 15 to 37%.
-- The first run after each commit still waits for one round of the store. A node could read a table's new files when it first sees the snapshot.
+- The first run after each commit still waits for one round of the store. Only a file's replicas read it when they first see the snapshot.
 - Nothing here was measured on 96 cores, or with a small cache. The simulator has no evaluator.
 - A report that 420 identical viewers took 4.5 s instead of 2.85 s did not reproduce. On three nodes of two threads, the last of five bursts' viewers ended after 0.63, 1.22, 1.23, 1.83 and 1.81 s
   at `1ef05d79`, and after 0.70, 0.87, 1.25, 2.50 and 1.80 s at `54bd82ca`. A peer's poll now ends at the leader's admission instead of up to 200 ms later, which was not timed.

@@ -327,7 +327,9 @@ def start_recurring_panel(start_wallboard) -> tuple[Wallboard, str]:
     """Return nodes without test switches, and a panel that they answer incrementally."""
     wallboard, panel = start_wallboard(), f"SELECT kind, count(*) {FACTS} GROUP BY 1"
     offsets = count(0, 100)
-    wallboard.advance_range = lambda: f"at >= '{START_TIME + timedelta(milliseconds=next(offsets))}'"
+    wallboard.advance_range = lambda: (
+        f"at >= '{START_TIME + timedelta(milliseconds=next(offsets))}'"
+    )
     wait_until(lambda: wallboard.measure_refresh(panel, ANSWERS))
     return wallboard, panel
 
