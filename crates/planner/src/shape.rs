@@ -17,6 +17,7 @@ pub(crate) fn hash_shape(plan: &PlanRef) -> u64 {
         operator.schema().fields().iter().for_each(|field| field.data_type().hash(&mut hasher));
     }
     for scan in list_scans(plan) {
+        scan.get_spec().table_name.hash(&mut hasher);
         scan.schema().fields().iter().for_each(|field| field.name().hash(&mut hasher));
     }
     hasher.finish()

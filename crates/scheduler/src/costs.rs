@@ -179,6 +179,11 @@ impl CostModel {
         self.find_query_rate(work).is_some_and(|rate| !rate.has_result_files)
     }
 
+    /// Returns whether a similar query has had a result that did not fit its manifest.
+    pub(crate) fn expects_result_files(&self, work: Work) -> bool {
+        self.find_query_rate(work).is_some_and(|rate| rate.has_result_files)
+    }
+
     /// Returns whether a query scans nothing and is known to cost less than its planning, like an
     /// evaluator's answer. Its refusal would save no work.
     pub(crate) fn is_trivial(&self, work: Work) -> bool {

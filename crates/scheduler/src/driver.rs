@@ -42,6 +42,9 @@ pub(crate) struct Driver {
     is_provisional: bool,
     /// The outcome of a provisional query.
     held_outcome: Option<Outcome>,
+    awaits_trial: bool,
+    /// Set if a [trial](crate::trials) ran in this driver's stead.
+    trial_profile: Option<QueryProfile>,
     /// The standby and the other nodes that watch this driver.
     watchers: BTreeSet<NodeId>,
     checkpoint_interval: Duration,
@@ -65,7 +68,7 @@ pub(crate) struct Driver {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
-    /// It waits for the outcome of an identical query, and offers no task.
+    /// It waits for the outcome of an identical query or of its trial, and offers no task.
     Following,
     Running,
     Saving,
@@ -73,24 +76,42 @@ enum Phase {
 }
 
 impl Driver {
-    /// Starts a query that this node accepted.
+    /// Starts a query that this node accepted. If it `has_trial`, it waits for [`Self::adopt_trial`].
     pub(crate) fn start(
         context: &mut Context,
         submission: Submission,
         is_provisional: bool,
+        has_trial: bool,
     ) -> Self {
         let Submission { header, graph, planning_time, .. } = submission;
         let class = header.priority.class.get_name();
-        metrics::counter!("shoal_queries_driven_total", "class" => class).increment(1);
-        let mut dispatcher = Dispatcher::new(context, &header, graph);
-        dispatcher
-            .set_probation(is_provisional && header.priority.class == WorkloadClass::Dashboard);
+        metrics::counter!("shoal_queries_driven_total", "class" => class)
+            .increment((!has_trial).into());
+        let dispatcher = Dispatcher::new(context, &header, graph);
         let mut driver =
             Self::new(context, header, Epoch::create_first(context.node_id), dispatcher);
         driver.is_provisional = is_provisional;
         driver.set_statement_deadline(context, planning_time);
+        if has_trial {
+            (driver.phase, driver.awaits_trial) = (Phase::Following, true);
+            driver.appoint_standby(context);
+        }
         driver.begin_driving(context);
         driver
+    }
+
+    pub(crate) fn awaits_trial(&self) -> bool {
+        self.awaits_trial
+    }
+
+    /// Commits the outcome of this query's [trial](crate::trials), or else runs the graph.
+    pub(crate) fn adopt_trial(&mut self, context: &mut Context, mut trial: Option<Self>) {
+        let outcome = trial.as_mut().and_then(|it| it.held_outcome.take());
+        let outcome = outcome
+            .filter(|it| !matches!(it, Outcome::Succeeded(result) if !result.files.is_empty()));
+        self.awaits_trial = false;
+        self.trial_profile = outcome.as_ref().and(trial).map(|it| it.create_profile(context.now));
+        self.handle_shared_outcome(context, outcome);
     }
 
     /// Continues a query that another node accepted, with the outputs that survive.
@@ -130,6 +151,8 @@ impl Driver {
             phase: Phase::Running,
             is_provisional: false,
             held_outcome: None,
+            awaits_trial: false,
+            trial_profile: None,
             watchers: BTreeSet::new(),
             checkpoint_interval: FIRST_CHECKPOINT_DELAY,
             next_checkpoint_at: Some(context.now + FIRST_CHECKPOINT_DELAY),
@@ -211,7 +234,8 @@ impl Driver {
     }
 
     pub(crate) fn create_profile(&self, now: Instant) -> QueryProfile {
-        self.dispatcher.get_table().create_profile(now, self.epoch.number)
+        (self.trial_profile.clone())
+            .unwrap_or_else(|| self.dispatcher.get_table().create_profile(now, self.epoch.number))
     }
 
     pub(crate) fn is_first(&self) -> bool {
@@ -280,13 +304,13 @@ impl Driver {
 
     /// Returns `None` after a takeover and for a follower, which may have seen only a part of the work.
     pub(crate) fn create_cost_report(&self) -> Option<CostReport> {
-        (self.is_first() && self.header.followed_key.is_none())
+        (self.is_first() && self.header.followed_key.is_none() && self.trial_profile.is_none())
             .then(|| self.dispatcher.create_cost_report(self.has_result_files))
     }
 
     /// See [`Dispatcher::send_warm_ups`].
     pub(crate) fn send_warm_ups(&self, context: &mut Context) {
-        if self.header.followed_key.is_none() {
+        if self.header.followed_key.is_none() && self.trial_profile.is_none() {
             self.dispatcher.send_warm_ups(context);
         }
     }

@@ -111,7 +111,7 @@ pub struct Submission {
 /// When a query gets its accept record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AcceptRule {
-    /// Before it starts, because other nodes may submit the same ID.
+    /// Before it starts under its ID, because other nodes may submit the same one. See [`Action::StartTrial`].
     Keyed,
     /// As it starts, or when a dashboard query's probation ends.
     Immediate,
@@ -134,6 +134,14 @@ pub struct FinishedAttempt {
 /// Something that this node must do.
 #[derive(Debug)]
 pub enum Action {
+    /// Nothing needs to be done. A query of [`AcceptRule::Keyed`] runs on probation under a private ID,
+    /// which its attempts and its [`Action::SaveResult`] have.
+    StartTrial {
+        /// The query.
+        query_id: QueryId,
+        /// The private ID, which gets no record in the ledger.
+        trial_id: QueryId,
+    },
     /// The result that [`Scheduler::check_planned_query`](crate::Scheduler::check_planned_query) left pending.
     EndAdmissionWait(QueryId, Result<()>),
     /// Send a message to another node.

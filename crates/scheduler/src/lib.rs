@@ -40,6 +40,7 @@ mod short_path;
 mod sweeper;
 #[cfg(test)]
 mod testing;
+mod trials;
 mod warmer;
 mod watcher;
 mod window;

@@ -24,6 +24,8 @@ const SCAN_DECAY: f64 = 0.9995;
 const MIN_SLOWDOWN: f32 = 1.2;
 /// An earlier report of a wait is ignored. Otherwise refusals would keep it from being replaced.
 const MAX_WAIT_AGE: Duration = Duration::from_millis(500);
+/// A node hears from each of its partners about once a second.
+const MAX_BUSY_SHARE_AGE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Load {
@@ -113,6 +115,12 @@ impl Loads {
     ) -> f64 {
         let Some(&(load, reported_at)) = self.loads.get(&node_id) else { return 0.0 };
         (f64::from(load.backlogs[class as usize]) - (now - reported_at).as_secs_f64()).max(0.0)
+    }
+
+    /// Returns the [`Self::local_busy_share`] of a node that has reported it recently.
+    pub(crate) fn find_busy_share(&self, now: Instant, node_id: NodeId) -> Option<f64> {
+        let (load, time) = self.loads.get(&node_id)?;
+        (now < *time + MAX_BUSY_SHARE_AGE).then_some(load.busy_share.into())
     }
 
     /// Returns the highest [`Self::local_busy_share`] in `group`.

@@ -68,23 +68,6 @@ pub(crate) enum ToProber {
     Suspect(NodeId),
 }
 
-/// How a worker's admission counts a query.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Accounting {
-    /// It was admitted by estimates.
-    Estimated,
-    /// It started on probation.
-    Measured,
-    /// The worker is outside the query's group, and runs too little of it to count it.
-    OutOfGroup,
-}
-
-impl Accounting {
-    pub(crate) fn from_probation(has_probation: bool) -> Self {
-        if has_probation { Self::Measured } else { Self::Estimated }
-    }
-}
-
 /// What a worker knows of a query, other than its work.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct QueryLabel {
@@ -93,7 +76,8 @@ pub(crate) struct QueryLabel {
     pub(crate) work: Work,
     /// Of all nodes that know of the query.
     pub(crate) thread_count: u32,
-    pub(crate) accounting: Accounting,
+    /// Whether the worker is outside the query's group, and runs too little of it to count it.
+    pub(crate) is_out_of_group: bool,
     /// What the driver has added to the query's position, so that lighter ones overtake it.
     pub(crate) yield_seconds: f32,
     /// The time for which it occupies its group, by its finished batches. Zero until that is notable.
@@ -238,7 +222,7 @@ impl QueryLabel {
             user,
             work: graph.into(),
             thread_count: 0,
-            accounting: Accounting::Estimated,
+            is_out_of_group: false,
             yield_seconds: 0.0,
             measured_seconds: 0.0,
         }

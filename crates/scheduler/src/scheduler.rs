@@ -7,7 +7,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use shoal_core::{
-    AttemptError, Error, ErrorKind, NodeId, QueryId, QueryProfile, Result, WorkloadClass,
+    AttemptError, Error, ErrorKind, NodeId, QueryId, QueryProfile, Result, Tasks, WorkloadClass,
 };
 use shoal_ledger::{
     Lookup, Manifest, Outcome, QueryHeader, SavedResult, SweepScope, report_unknown_query,
@@ -26,6 +26,7 @@ use crate::peers::{Group, Peers};
 use crate::prober::HealthProber;
 use crate::short_path::{PathChoice, ShortPath};
 use crate::sweeper::Sweeper;
+use crate::trials::Trials;
 use crate::warmer::Warmer;
 use crate::watcher::Watcher;
 use crate::worker::Worker;
@@ -45,6 +46,8 @@ pub struct Scheduler {
     drivers: BTreeMap<QueryId, Driver>,
     watchers: BTreeMap<QueryId, Watcher>,
     short_path: ShortPath,
+    trials: Trials,
+    are_trials_forced: bool,
     escalations: Escalations,
     worker: Worker,
     warmer: Warmer,
@@ -72,6 +75,8 @@ impl Scheduler {
             drivers: BTreeMap::new(),
             watchers: BTreeMap::new(),
             short_path: ShortPath::default(),
+            trials: Trials::default(),
+            are_trials_forced: false,
             escalations: Escalations::default(),
             worker: Worker::new(&context),
             warmer: Warmer::new(now),
@@ -85,6 +90,11 @@ impl Scheduler {
             is_draining: false,
             context,
         }
+    }
+
+    /// Gives every keyed dashboard query a trial, for simulations with too few queries to need one.
+    pub fn force_trials(&mut self) {
+        self.are_trials_forced = true;
     }
 
     /// Skips the first warm-ups, for simulations with too few queries to complete them.
@@ -137,12 +147,17 @@ impl Scheduler {
     ) -> Poll<Result<()>> {
         self.advance_clock(now);
         let Submission { header, graph, .. } = submission;
-        if header.followed_key.is_some() {
+        if self.trials.find_trial_id(header.query_id).is_some() {
+            return Poll::Ready(Ok(()));
+        } else if header.followed_key.is_some() {
             return Poll::Ready(check_follower_count(self.drivers.len()));
         }
         let request =
             AdmissionRequest { class: header.priority.class, user: header.derive_user_key() };
-        let is_refusable = self.needs_probation(submission);
+        // A probation ends with the first lease of the last stage, before it could see the cost of a scan there.
+        let ends_with_scan =
+            graph.stages.last().is_some_and(|it| matches!(it.tasks, Tasks::Scan(_)));
+        let is_refusable = self.needs_probation(submission) && !ends_with_scan;
         let (queues, work) = (self.worker.get_queues(), (&**graph).into());
         let result = request_admission(
             &mut self.context,
@@ -157,12 +172,27 @@ impl Scheduler {
         result
     }
 
-    fn needs_probation(&self, Submission { header, accept_rule, .. }: &Submission) -> bool {
+    fn needs_probation(&self, submission: &Submission) -> bool {
+        let Submission { header, accept_rule, .. } = submission;
+        let query_id = header.query_id;
+        let allows_trial = || {
+            // A trial's result files are of no use.
+            let is_shared =
+                self.worker.get_queue(WorkloadClass::Dashboard).is_shared(self.context.now);
+            (is_shared && !self.context.costs.expects_result_files((&*submission.graph).into())
+                || self.are_trials_forced)
+                && !self.has_role(query_id)
+                && self.trials.find_trial_id(query_id).is_none()
+        };
         header.priority.class == WorkloadClass::Dashboard
-            && *accept_rule != AcceptRule::Keyed
+            && (*accept_rule != AcceptRule::Keyed || allows_trial())
             && header.followed_key.is_none()
             && header.write.is_none()
             && self.context.options.is_enabled(Mechanism::Admission)
+    }
+
+    fn has_role(&self, query_id: QueryId) -> bool {
+        self.drivers.contains_key(&query_id) || self.watchers.contains_key(&query_id)
     }
 
     fn poll_admission_timeout(&self) -> Option<Instant> {
@@ -180,14 +210,20 @@ impl Scheduler {
         self.short_path.is_unchecked(query_id)
     }
 
-    /// Returns whether this node is available, and in the pool on which `class` currently runs.
+    /// Returns whether this node is available, in the pool on which `class` currently runs, and knows
+    /// no zone that has the room which its own lacks.
     pub fn drives_class(&self, class: WorkloadClass) -> bool {
-        self.is_available() && self.context.peers.is_in_pool(class)
+        self.is_available()
+            && self.context.peers.is_in_pool(class)
+            && self.worker.get_queue(class).find_spare_driver(&self.context, 0).is_none()
     }
 
     /// Returns the peer that should drive a new query, chosen by `key`, unless [`Self::drives_class`].
     pub fn choose_driver(&self, class: WorkloadClass, key: u64) -> Option<NodeId> {
-        self.context.peers.find_substitute(class, key).filter(|_| !self.drives_class(class))
+        let spare_driver = self.worker.get_queue(class).find_spare_driver(&self.context, key);
+        spare_driver
+            .or_else(|| self.context.peers.find_substitute(class, key))
+            .filter(|_| !self.drives_class(class))
     }
 
     /// Returns the nodes on which queries of `class` currently run, excluded ones included.
@@ -238,15 +274,21 @@ impl Scheduler {
     /// Returns the queries that this node drives under their final IDs, each with its profile up to `now`.
     pub fn list_driven_queries(&self, now: Instant) -> Vec<(Arc<QueryHeader>, QueryProfile)> {
         let drivers = self.drivers.values().filter(|driver| !driver.is_provisional());
-        drivers
-            .map(|driver| (Arc::clone(driver.get_header()), driver.create_profile(now)))
-            .collect()
+        drivers.map(|it| (Arc::clone(it.get_header()), self.create_profile(it, now))).collect()
     }
 
-    /// Returns the submitted queries that this node drives.
+    fn create_profile(&self, driver: &Driver, now: Instant) -> QueryProfile {
+        let trial_id = self.trials.find_trial_id(driver.get_header().query_id);
+        let trial = trial_id.filter(|_| driver.awaits_trial()).and_then(|it| self.drivers.get(&it));
+        trial.unwrap_or(driver).create_profile(now)
+    }
+
+    /// Returns the submitted queries that this node drives. One may be listed twice.
     pub fn list_unfinished_headers(&self) -> impl Iterator<Item = &Arc<QueryHeader>> {
         let headers = self.drivers.values().map(Driver::get_header);
-        headers.filter(|header| !self.is_unchecked(header.query_id))
+        headers
+            .filter(|header| !self.is_unchecked(header.query_id))
+            .map(|header| self.trials.find_header(header.query_id).unwrap_or(header))
     }
 
     /// Returns whether [`Event::DrainStarted`] has happened.
@@ -300,6 +342,7 @@ impl Scheduler {
                 self.handle_message(self.context.node_id, message);
             }
             self.advance_short_path();
+            self.advance_trials();
             if !is_available {
                 self.worker.decline_offers(&mut self.context);
             }
@@ -376,7 +419,9 @@ impl Scheduler {
                     self.discard_provisional_query(query_id);
                 }
             }
-            Event::IdRequested(query_id) => self.short_path.end_probation(query_id),
+            Event::IdRequested(query_id) => self
+                .short_path
+                .end_probation(self.trials.find_trial_id(query_id).unwrap_or(query_id)),
             Event::OutcomeRequested(query_id) => self.watch_for_manifest(query_id),
             Event::Cancelled { header, driver } => self.cancel_query(&header, driver),
             Event::ResultDiscarded { header, driver, error } => {
@@ -476,7 +521,8 @@ impl Scheduler {
 
     fn handle_submission(&mut self, submission: Submission) {
         // A second submission of one key shares the notification of the first.
-        if self.pending_accepts.contains_key(&submission.header.query_id) {
+        let query_id = submission.header.query_id;
+        if self.pending_accepts.contains_key(&query_id) || self.trials.is_on_probation(query_id) {
             return;
         }
         let cpu_seconds = self.context.costs.estimate_query_seconds((&*submission.graph).into());
@@ -486,10 +532,12 @@ impl Scheduler {
         }
         let probation = self.needs_probation(&submission).then(|| {
             let queue = self.worker.get_queue(WorkloadClass::Dashboard);
-            let query_id = submission.header.query_id;
             Probation::start(&self.context, queue, query_id, submission.planning_time)
         });
         let is_provisional = match submission.accept_rule {
+            AcceptRule::Keyed if let Some(probation) = probation => {
+                return self.start_trial(submission, probation);
+            }
             // Another node's plan may win the ID, so the query runs only after the write.
             AcceptRule::Keyed => return self.write_accept_record(submission),
             AcceptRule::Immediate => probation.is_some(),
@@ -500,6 +548,48 @@ impl Scheduler {
             false => self.write_accept_record(submission.clone()),
         }
         self.start_driver(submission, is_provisional);
+    }
+
+    fn start_trial(&mut self, submission: Submission, mut probation: Probation) {
+        let query_id = submission.header.query_id;
+        let trial = self.trials.add_trial(&mut self.context, submission);
+        let trial_id = trial.header.query_id;
+        probation.query_id = trial_id;
+        self.worker.get_queues()[WorkloadClass::Dashboard as usize]
+            .rename_query(query_id, trial_id);
+        self.context.emit(Action::StartTrial { query_id, trial_id });
+        self.short_path.add_query(self.context.now, trial.clone(), Some(probation));
+        self.start_driver(trial, true);
+    }
+
+    /// Passes the outcomes of finished trials on, and stops those that no driver here waits for.
+    fn advance_trials(&mut self) {
+        for (query_id, trial_id) in self.trials.list_trials() {
+            if !self.short_path.has_query(trial_id)
+                && let Some(submission) = self.trials.end_probation(self.context.now, trial_id)
+            {
+                self.write_accept_record(submission);
+            }
+            let is_running =
+                self.drivers.get(&trial_id).is_some_and(|it| it.get_held_outcome().is_none());
+            let is_pending = self.trials.is_on_probation(query_id)
+                || match self.drivers.get(&query_id) {
+                    Some(driver) => driver.awaits_trial() && is_running,
+                    None => self.pending_accepts.contains_key(&query_id),
+                };
+            if is_pending {
+                continue;
+            }
+            self.trials.remove_trial(trial_id);
+            self.short_path.remove_query(trial_id);
+            let trial = self.drivers.remove(&trial_id);
+            let outcome = trial.as_ref().and_then(Driver::get_held_outcome);
+            let has_succeeded = matches!(outcome, Some(Outcome::Succeeded(_)));
+            self.release_participants(trial_id, trial.as_ref(), has_succeeded, []);
+            if let Some(driver) = self.drivers.get_mut(&query_id).filter(|it| it.awaits_trial()) {
+                driver.adopt_trial(&mut self.context, trial);
+            }
+        }
     }
 
     fn write_accept_record(&mut self, submission: Submission) {
@@ -515,11 +605,22 @@ impl Scheduler {
         {
             match choice {
                 PathChoice::Refuse(query_id, error) => {
-                    count_refusal(class);
                     let driver = self.drivers.remove(&query_id);
                     self.release_participants(query_id, driver.as_ref(), false, []);
+                    // Another node has probably accepted the query of this trial. The accept record decides.
+                    if self
+                        .trials
+                        .find_header(query_id)
+                        .is_some_and(|it| self.has_role(it.query_id))
+                    {
+                        continue;
+                    }
+                    count_refusal(class);
+                    let query_id = self.trials.remove_trial(query_id).unwrap_or(query_id);
                     self.context.emit(Action::Notify(query_id, Err(error)));
                 }
+                // The record is that of the trial's query.
+                _ if self.trials.find_header(choice.get_query_id()).is_some() => {}
                 PathChoice::Accept(submission) => {
                     let query_id = submission.header.query_id;
                     self.write_accept_record(submission);
@@ -564,8 +665,10 @@ impl Scheduler {
     }
 
     fn start_driver(&mut self, submission: Submission, is_provisional: bool) {
-        self.install_driver(submission.header.query_id, |context| {
-            Driver::start(context, submission, is_provisional)
+        let query_id = submission.header.query_id;
+        let has_trial = self.trials.has_trial(&submission);
+        self.install_driver(query_id, |context| {
+            Driver::start(context, submission, is_provisional, has_trial)
         });
     }
 
@@ -841,7 +944,10 @@ impl Scheduler {
         }
         let Some(watcher) = self.watchers.get_mut(&query_id) else { return };
         let has_later_client = watcher.requested_at.is_some_and(|time| time > started_at);
-        if has_later_client || self.pending_accepts.contains_key(&query_id) {
+        if has_later_client
+            || self.pending_accepts.contains_key(&query_id)
+            || self.trials.is_on_probation(query_id)
+        {
             watcher.restart_lookup(&mut self.context);
         } else {
             self.abandon_query(query_id, report_unknown_query(query_id));
@@ -889,7 +995,7 @@ impl Scheduler {
                             || peers.is_unreachable(manifest.driver))
                 }
             };
-        let profile = driver.as_ref().map(|driver| driver.create_profile(self.context.now));
+        let profile = driver.as_ref().map(|driver| self.create_profile(driver, self.context.now));
         if let Some(profile) = profile.or_else(|| has_no_driver.then(QueryProfile::default)) {
             self.context.emit(Action::RecordProfile(Arc::clone(&manifest), profile));
         }

@@ -64,6 +64,15 @@ pub(crate) enum PathChoice {
     Refuse(QueryId, Error),
 }
 
+impl PathChoice {
+    pub(crate) fn get_query_id(&self) -> QueryId {
+        match self {
+            Self::Accept(submission) => submission.header.query_id,
+            Self::Share(query_id) | Self::Refuse(query_id, _) => *query_id,
+        }
+    }
+}
+
 impl ShortPath {
     pub(crate) fn add_query(
         &mut self,
@@ -88,6 +97,10 @@ impl ShortPath {
 
     pub(crate) fn end_probation(&mut self, query_id: QueryId) {
         self.provisional.entry(query_id).and_modify(|query| query.probation = None);
+    }
+
+    pub(crate) fn has_query(&self, query_id: QueryId) -> bool {
+        self.provisional.contains_key(&query_id)
     }
 
     pub(crate) fn is_unchecked(&self, query_id: QueryId) -> bool {

@@ -8,7 +8,7 @@ use shoal_core::{NodeId, Priority, UserKey, WorkloadClass};
 use crate::Peer;
 use crate::context::Context;
 use crate::costs::Work;
-use crate::message::{Accounting, QueryLabel};
+use crate::message::QueryLabel;
 use crate::peers::{Peers, mix_bits};
 
 #[expect(clippy::disallowed_methods, reason = "only differences from it are observed")]
@@ -57,7 +57,7 @@ pub(crate) fn create_label(
         user,
         work: Work::default(),
         thread_count: 1,
-        accounting: Accounting::Estimated,
+        is_out_of_group: false,
         yield_seconds: 0.0,
         measured_seconds: 0.0,
     }

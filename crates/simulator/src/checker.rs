@@ -40,6 +40,8 @@ pub struct Statistics {
     pub upload_count: u64,
     /// Queries that were committed without an accept record, after another in the same write.
     pub shared_count: u64,
+    /// Runs of keyed queries under a private ID.
+    pub trial_count: u64,
     /// Writes of which the catalog no longer showed whether they had applied.
     pub unknown_outcome_count: u64,
 }
@@ -55,6 +57,7 @@ impl AddAssign for Statistics {
         self.refused_count += other.refused_count;
         self.upload_count += other.upload_count;
         self.shared_count += other.shared_count;
+        self.trial_count += other.trial_count;
         self.unknown_outcome_count += other.unknown_outcome_count;
     }
 }
@@ -165,6 +168,9 @@ impl World {
         for query in &self.queries {
             if query.id != query.submitted_id && has_record(query.submitted_id) {
                 return Err(format!("query {} took both paths", query.id));
+            }
+            if query.trial_ids.iter().copied().any(has_record) {
+                return Err(format!("a trial of query {} has a record", query.id));
             }
             if query.accept_rule == AcceptRule::Unchecked && has_record(query.id) {
                 return Err(format!("query {} was recorded on unconfirmed snapshots", query.id));
@@ -281,6 +287,7 @@ impl World {
             death_count: self.checker.deaths.len() as u64,
             refused_count: self.checker.refused_count,
             upload_count: self.uploaded_files.len() as u64,
+            trial_count: self.queries.iter().map(|it| it.trial_ids.len() as u64).sum(),
             unknown_outcome_count: self.verify_writes(&self.checker.manifests.clone())?,
             ..Statistics::default()
         };

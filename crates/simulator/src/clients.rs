@@ -40,6 +40,7 @@ pub(crate) struct Query {
     /// It differs from `submitted_id` once the query has chosen a shared manifest.
     pub(crate) id: QueryId,
     pub(crate) submitted_id: QueryId,
+    pub(crate) trial_ids: Vec<QueryId>,
     /// It stays [`AcceptRule::Unchecked`] if the snapshots are stale.
     pub(crate) accept_rule: AcceptRule,
     pub(crate) shape: QueryShape,
@@ -67,6 +68,7 @@ impl Query {
         let query = Self {
             id,
             submitted_id: id,
+            trial_ids: Vec::new(),
             shape: match burst_start {
                 Some(_) => QueryShape::generate_short(random),
                 None => QueryShape::generate(random),
@@ -127,7 +129,9 @@ impl World {
     pub(crate) fn find_query_index(&self, query_id: QueryId) -> usize {
         self.queries
             .iter()
-            .position(|query| [query.id, query.submitted_id].contains(&query_id))
+            .position(|it| {
+                [it.id, it.submitted_id].contains(&query_id) || it.trial_ids.contains(&query_id)
+            })
             .expect("only submitted IDs occur")
     }
 

@@ -88,6 +88,7 @@ mod tests {
         let statistics = run_seeds(0..500, false).unwrap();
         assert!(statistics.succeeded_count > 1_000, "{statistics:?}");
         assert!(statistics.takeover_count > 100 && statistics.shared_count > 10, "{statistics:?}");
+        assert!(statistics.trial_count > 100, "{statistics:?}");
         assert!(statistics.refused_count > 10 && statistics.upload_count > 100, "{statistics:?}");
     }
 

@@ -131,6 +131,11 @@ impl Scenario {
         self.query_count.is_multiple_of(2) && machine != 2
     }
 
+    /// Half of the machines run their keyed dashboard queries as trials.
+    pub(crate) fn has_trials(&self, machine: usize) -> bool {
+        (self.faults.len() + machine).is_multiple_of(2)
+    }
+
     /// With 0, the nodes have no zones.
     pub(crate) fn get_zone_count(&self) -> u64 {
         (self.query_count + self.faults.len()) as u64 % 4

@@ -187,6 +187,9 @@ impl World {
         };
         let clock_rate = 1.0 + self.scenario.max_clock_drift * self.random.random_range(-1.0..1.0);
         let mut node = Node::new(peer, machine, Default::default(), self.get_now(), clock_rate);
+        if self.scenario.has_trials(machine) {
+            node.scheduler.force_trials();
+        }
         if self.scenario.starts_warm(machine) {
             node.scheduler.assume_warm_cache();
         }
@@ -337,6 +340,10 @@ impl World {
                 Step::Event(Event::LedgerResponded(response))
             }),
             Action::RecordProfile(..) | Action::RecordUnconfirmedCommit(..) => {}
+            Action::StartTrial { query_id, trial_id } => {
+                let index = self.find_query_index(query_id);
+                self.queries[index].trial_ids.push(trial_id);
+            }
             Action::RenameQuery { from, to } => {
                 let index = self.find_query_index(from);
                 self.queries[index].id = to;

@@ -5,6 +5,8 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from support.local_nodes import LocalNodes, call_api
 from support.nodes import get_metric
 
@@ -60,3 +62,38 @@ def test_queries_on_probation_are_not_refused_after_a_pause_of_their_node(
             time.sleep(8)
             os.kill(node["pid"], signal.SIGCONT)
             assert list(statuses) == [202] * 8
+
+
+def test_keyed_queries_have_a_probation(binary_directory, tmp_path):
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        nodes.write_table("db.t", {"id": range(10)}, file_count=4)
+        node = nodes.start_node("--threads=1")
+
+        def submit_panel(row_count: int):
+            sql, key = PANEL_QUERY.format(row_count), f"key-{row_count}"
+            return call_api(node, "/v1/queries", sql=sql, settings=SETTINGS, idempotency_key=key)
+
+        query_ids = [submit_panel(10**6 + it).json()["query_id"] for it in range(30)]
+        for query_id in query_ids:
+            assert call_api(node, f"/v1/queries/{query_id}/result").json()["rows"] == [[10]]
+        assert submit_panel(10**6 + 29).json()["query_id"] == query_ids[-1]
+
+        earlier_accept_count = get_metric(node, ACCEPT_METRIC)
+        with ThreadPoolExecutor(12) as pool:
+            statuses = [it.status_code for it in pool.map(submit_panel, range(10**12, 10**12 + 12))]
+        assert set(statuses) <= {202, 429} and 429 in statuses
+        assert get_metric(node, ACCEPT_METRIC) == earlier_accept_count + statuses.count(202)
+
+
+@pytest.mark.xfail(strict=True, reason="a probation ends when the last stage starts")
+def test_burst_whose_last_stage_proves_heavy_is_refused(binary_directory, tmp_path):
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        nodes.write_table("db.t", {"id": range(10)}, file_count=1)
+        node = nodes.start_node("--threads=4")
+
+        def submit_panel(row_count: int) -> int:
+            sql = f"SELECT sum(n % 7) FROM generate_series(1, {row_count}) series (n)"
+            return call_api(node, "/v1/queries", sql=sql, settings=SETTINGS).status_code
+
+        assert {submit_panel(count) for count in range(10**5, 10**5 + 30)} == {202}
+        assert 429 in [submit_panel(count) for count in range(10**12, 10**12 + 4)]

@@ -508,6 +508,9 @@ impl ControlLoop {
                 }
                 self.waiters.notify(query_id, progress);
             }
+            Action::StartTrial { query_id, trial_id } => {
+                tracing::debug!(%query_id, %trial_id, "a keyed query runs on probation")
+            }
             Action::RenameQuery { from, to } => {
                 self.history.rename_query(from, to);
                 self.waiters.rename_query(from, to);

@@ -3,8 +3,8 @@
 //! A driver tells its whole group of any query that is not trivial, as soon as it has admitted it
 //! and again when it finishes. So each node knows the group's backlog, and decides alone.
 //!
-//! `queue` lets a query start, or leaves it in `waiting`. A dashboard's then runs on `probation`, unless
-//! its accept record must precede its start. Only such a query is judged by estimates alone.
+//! `queue` lets a query start, or leaves it in `waiting`. A dashboard's then runs on `probation`.
+//! Only one that has none, or whose cost arises after it, is judged by estimates alone.
 
 mod arrivals;
 mod demand;
@@ -24,7 +24,7 @@ pub(crate) use self::queue::QueryQueue;
 use self::waiting::WaitingQuery;
 use crate::context::Context;
 use crate::costs::Work;
-use crate::message::{Accounting, QueryLabel};
+use crate::message::QueryLabel;
 use crate::peers::count_threads;
 use crate::{Action, Mechanism};
 
@@ -85,13 +85,8 @@ pub(crate) fn retry_waiting_queries(context: &mut Context, queues: &mut QueryQue
     let class = WorkloadClass::Dashboard;
     for _ in 0..queues[class as usize].waiting.start_retry(context.now) {
         let Some(query) = queues[class as usize].waiting.pop_query() else { break };
-        let WaitingQuery {
-            query_id,
-            request: AdmissionRequest { user, .. },
-            work,
-            is_refusable,
-            since,
-        } = query;
+        let WaitingQuery { query_id, request: AdmissionRequest { user, .. }, work, since, .. } =
+            query;
         if let Poll::Ready(result) = admit_or_enqueue(context, queues, query) {
             if result.is_ok() {
                 // The next decision must count it, although its submission comes later.
@@ -100,7 +95,7 @@ pub(crate) fn retry_waiting_queries(context: &mut Context, queues: &mut QueryQue
                     user,
                     work,
                     thread_count: count_group_threads(context, class) as u32,
-                    accounting: Accounting::from_probation(is_refusable),
+                    is_out_of_group: false,
                     yield_seconds: 0.0,
                     measured_seconds: 0.0,
                 };

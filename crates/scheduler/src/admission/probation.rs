@@ -9,14 +9,13 @@ use std::time::{Duration, Instant};
 use shoal_core::{Error, ErrorKind, QueryId};
 
 use super::late_budget::LateQuery;
-use super::queue::{CONTENTION_FACTOR, MAX_WAIT_SHARE, QueryQueue};
+use super::queue::{CONTENTION_FACTOR, QueryQueue};
 use crate::context::Context;
 use crate::message::QueryLabel;
 
 /// The rest of the objective is for the last stage, the commit and the reply.
 pub(super) const DEADLINE_SHARE: f64 = 0.9;
-/// A query that still waits for leases at this share of the objective would not end in time. In an
-/// overload the share is [`MAX_WAIT_SHARE`].
+/// A query that still waits for leases at this share of the objective would not end in time.
 const LAST_START_SHARE: f64 = 2.0 / 3.0;
 /// A slow catalog delays a query by at most this share of the objective, as far as refusals go.
 const MAX_PLANNING_SHARE: f64 = 1.0 / 3.0;
@@ -52,7 +51,7 @@ pub(crate) enum Verdict {
 
 #[derive(Clone, Copy)]
 pub(crate) struct Probation {
-    query_id: QueryId,
+    pub(crate) query_id: QueryId,
     started_at: Instant,
     /// The time in planning and in the wait for admission.
     initial_age: Duration,
@@ -108,15 +107,16 @@ impl Probation {
         let earlier_seconds =
             queue.sum_earlier_heavy_work(label, self.query_id, used_seconds + remaining_seconds);
         let wait_seconds = queue.measure_wait(context);
-        let last_start_share =
-            if queue.is_overloaded(context.now) { MAX_WAIT_SHARE } else { LAST_START_SHARE };
 
         // Heavy queries get the threads in their order, and only while the light ones are not behind.
         let queue_seconds = if is_half_done { 0.0 } else { earlier_seconds + wait_seconds };
-        let is_too_heavy =
-            is_heavy && remaining_seconds + QUEUE_FACTOR * queue_seconds > slack_seconds;
+        let exceeds_share = !is_half_done
+            && queue.is_overloaded(context.now)
+            && (earlier_seconds > 0.0 || !queue.is_heavy_share_free(context.now));
+        let is_too_heavy = is_heavy
+            && (exceeds_share || remaining_seconds + QUEUE_FACTOR * queue_seconds > slack_seconds);
         let is_overdue = slack_seconds <= 0.0
-            || is_waiting && !is_half_done && age_seconds > last_start_share * objective_seconds;
+            || is_waiting && !is_half_done && age_seconds > LAST_START_SHARE * objective_seconds;
         if !is_too_heavy && !is_overdue {
             return if run_time < MAX_PROBATION { Verdict::Continue } else { Verdict::Accept };
         }

@@ -5,20 +5,22 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use shoal_core::{Error, ErrorKind, NodeId, Priority, QueryId, Result, UserKey, WorkloadClass};
+use shoal_core::{Error, ErrorKind, NodeId, QueryId, Result, UserKey, WorkloadClass};
 
 use super::arrivals::RecentArrivals;
 use super::demand::{DecayingSum, Demand};
 use super::late_budget::{LateBudget, LateQuery};
 use super::probation::{DEADLINE_SHARE, SATURATED_BUSY_SHARE, report_late_query};
 use super::waiting::WaitingQueries;
+use crate::Peer;
 use crate::context::Context;
 use crate::costs::{Work, compute_yield_seconds};
-use crate::message::{Accounting, QueryLabel};
+use crate::message::QueryLabel;
 use crate::options::DEFAULT_OBJECTIVE;
+use crate::peers::find_highest;
 
 /// A dashboard query starts if it would wait for the threads for under this share of the objective.
-pub(super) const MAX_WAIT_SHARE: f64 = 0.45;
+const MAX_WAIT_SHARE: f64 = 0.45;
 /// A dashboard query is heavy if it needs more than this share of the objective.
 const HEAVY_SHARE: f64 = 0.15;
 /// One that is known to need more than this share may be refused without a probation.
@@ -31,6 +33,11 @@ const MAX_QUERIES_PER_THREAD: u32 = 48;
 const MIN_COUNTED_THREADS: u32 = 4;
 /// Without probation nothing corrects an estimate that is too low, so the backlog counts this many times.
 const ESTIMATE_SAFETY_FACTOR: f64 = 2.5;
+/// The same for all dashboard queries in an overload. A longer queue would then never drain, and would only
+/// add its wait to each query.
+const OVERLOAD_FACTOR: f64 = 7.0;
+/// The share of an overloaded group's time that heavy queries get.
+const OVERLOAD_HEAVY_SHARE: f64 = 0.25;
 const MAX_ANALYST_LATENCY_SECONDS: f64 = 20.0;
 /// A smaller query is admitted behind any queue, if its user has little of that.
 const SMALL_ANALYST_QUERY_SECONDS: f64 = 0.1;
@@ -76,6 +83,8 @@ pub(crate) struct QueryQueue {
     full_since: Option<Instant>,
     /// When a query last finished.
     finished_at: Instant,
+    /// When the last heavy query's work will be [`OVERLOAD_HEAVY_SHARE`] of the time since its arrival.
+    next_heavy_at: Instant,
 }
 
 struct Entry {
@@ -162,6 +171,7 @@ impl QueryQueue {
             congested_at: None,
             full_since: None,
             finished_at: context.now,
+            next_heavy_at: context.now,
         }
     }
 
@@ -210,6 +220,12 @@ impl QueryQueue {
         self.entries.entry(id).and_modify(|entry| entry.arrived_at = since);
     }
 
+    pub(crate) fn rename_query(&mut self, from: QueryId, to: QueryId) {
+        if let Some(entry) = self.entries.remove(&from) {
+            self.entries.insert(to, entry);
+        }
+    }
+
     /// `service` is a compute time divided by this node's thread count.
     pub(crate) fn record_service(&mut self, id: QueryId, service: Duration) {
         if let Some(entry) = self.entries.get_mut(&id) {
@@ -255,6 +271,12 @@ impl QueryQueue {
             entry.stall_time = entry.stall_time.max(now - previous_end.max(entry.arrived_at));
         }
         let Some(entry) = self.entries.remove(&id) else { return };
+        let total_seconds = entry.get_measured_seconds();
+        // One that was refused early has used little.
+        if self.is_heavy(total_seconds) && 2.0 * entry.served_seconds > total_seconds {
+            let period_seconds = total_seconds.min(self.objective_seconds) / OVERLOAD_HEAVY_SHARE;
+            self.next_heavy_at = entry.arrived_at + Duration::from_secs_f64(period_seconds);
+        }
         for other in self.entries.values_mut() {
             if other.label.work.shape == entry.label.work.shape {
                 other.cpu_seconds = context.costs.estimate_query_seconds(other.label.work);
@@ -291,7 +313,7 @@ impl QueryQueue {
     }
 
     /// Returns whether more than one dashboard's queries have arrived in about the last 10 s.
-    pub(super) fn is_shared(&self, now: Instant) -> bool {
+    pub(crate) fn is_shared(&self, now: Instant) -> bool {
         self.recent_arrivals.count_queries(now).max(self.entries.len() as f64)
             > MIN_QUERY_LIMIT as f64
     }
@@ -325,8 +347,10 @@ impl QueryQueue {
         work: Work,
         estimated_seconds: f64,
     ) -> Result<()> {
-        // The unfinished queries of its shape are later evidence than the finished ones.
-        let own_seconds = (self.entries.values().filter(|it| it.label.work.shape == work.shape))
+        // The unfinished queries of a new shape are the only evidence of its cost.
+        let is_new = !context.costs.is_query_known(work);
+        let own_seconds = (self.entries.values())
+            .filter(|it| is_new && it.label.work.shape == work.shape)
             .map(|it| {
                 let size_ratio = work.input_bytes as f64 / it.label.work.input_bytes as f64;
                 it.get_measured_seconds() * size_ratio.min(1.0)
@@ -391,6 +415,29 @@ impl QueryQueue {
         context.loads.compute_median_wait(context.now, context.node_id, group)
     }
 
+    /// Returns a node of another zone that has room for a dashboard query, if this node's zone has none.
+    pub(crate) fn find_spare_driver(&self, context: &Context, key: u64) -> Option<NodeId> {
+        let Context { peers, loads, now, .. } = context;
+        let has_room = !self.is_overloaded(*now) && self.waiting.count_queries() == 0;
+        if has_room || self.class != WorkloadClass::Dashboard {
+            return None;
+        }
+        let group = Some(peers.get_local_group(self.class)).filter(|it| it.is_in_zone())?;
+        let max_share =
+            SATURATED_BUSY_SHARE * loads.compute_mean_busy_share(peers.get_eligible(group));
+        let find_share = |id| Some((peers.get_member(id)?, loads.find_busy_share(*now, id)?));
+        let partners: Vec<_> = (peers.list_partners().into_iter())
+            .filter(|&id| peers.is_eligible(id) && !peers.is_in_local_zone(id))
+            .filter_map(find_share)
+            .filter(|(peer, _)| peer.serves_class(self.class))
+            .collect();
+        let has_spare_zone = |peer: &&Peer| {
+            let shares = partners.iter().filter(|it| it.0.zone == peer.zone).map(|it| it.1);
+            shares.clone().sum::<f64>() < max_share * shares.count() as f64
+        };
+        find_highest(partners.iter().map(|it| it.0).filter(has_spare_zone), key)
+    }
+
     /// Returns how busy the group's busiest node is.
     pub(super) fn measure_busy_share(&self, context: &Context) -> f64 {
         let group = context.peers.get_eligible(context.peers.get_local_group(self.class));
@@ -409,17 +456,20 @@ impl QueryQueue {
     ) -> Result<bool> {
         let now = context.now;
         self.entries.retain(|_, entry| now < entry.heard_at + MAX_DRIVER_SILENCE);
-        let planning_count = if own_seconds.is_none() { self.planning_count } else { 0 };
+        let is_planned = own_seconds.is_some();
+        let planning_count = if is_planned { 0 } else { self.planning_count };
         let query_count = self.entries.len() + planning_count;
         let free_count = MAX_QUERY_LIMIT.saturating_sub(query_count);
         let own_seconds = own_seconds.unwrap_or(0.0);
         let latency_seconds = match self.class {
-            WorkloadClass::Dashboard if is_refusable => {
-                self.estimate_dashboard_wait(context, own_seconds)
+            // It may need no task, like an evaluator's answer.
+            WorkloadClass::Dashboard if !is_planned => 0.0,
+            WorkloadClass::Dashboard if self.has_turn(now, own_seconds) => {
+                self.estimate_dashboard_wait(context, 0.0)
             }
-            WorkloadClass::Dashboard => self.estimate_dashboard_wait(context, own_seconds).max(
-                self.predict_dashboard_wait(now, own_seconds) / self.compute_idle_factor(context),
-            ),
+            WorkloadClass::Dashboard => self
+                .estimate_dashboard_wait(context, own_seconds)
+                .max(self.weigh_backlog(context, own_seconds, is_refusable)),
             WorkloadClass::Analyst => {
                 self.check_analyst_count(user, free_count)?;
                 self.predict_analyst_latency(context, own_seconds)
@@ -429,7 +479,11 @@ impl QueryQueue {
         let is_tolerable =
             own_seconds < SMALL_ANALYST_QUERY_SECONDS || latency_seconds < 2.0 * limit;
         let min_query_limit = if self.is_overloaded(now) { 1 } else { MIN_QUERY_LIMIT };
-        let planning_seconds = PLANNING_SECONDS * planning_count as f64;
+        let mut planning_seconds =
+            PLANNING_SECONDS * planning_count.saturating_sub(self.waiting.count_queries()) as f64;
+        if self.class == WorkloadClass::Dashboard && self.is_overloaded(now) {
+            planning_seconds *= OVERLOAD_FACTOR * self.compute_busy_factor(context);
+        }
         if free_count > 0 && planning_seconds < limit {
             if query_count < min_query_limit
                 || latency_seconds < limit
@@ -488,51 +542,50 @@ impl QueryQueue {
             * (self.objective_seconds / DEFAULT_OBJECTIVE.as_secs_f64()).min(1.0)
     }
 
-    /// The same from the estimates of the unfinished queries, for one that cannot be refused later.
-    /// Those with a probation fill the queue up to the measured wait, and count only through that.
-    fn predict_dashboard_wait(&self, now: Instant, own_seconds: f64) -> f64 {
-        let own_yield_seconds = compute_yield_seconds(own_seconds);
-        let estimate_delay = |entry: &Entry| {
-            let remaining_seconds = entry.estimate_remaining_seconds();
-            // A query that the new one overtakes is delayed by the new one's cost.
-            let min_seconds = remaining_seconds.min(own_seconds);
-            // No refusal would save such a query.
-            if entry.estimate_total_seconds() > DEADLINE_SHARE * self.objective_seconds {
-                return min_seconds;
-            }
-            let lead_seconds = (now - entry.arrived_at).as_secs_f64() + own_yield_seconds
-                - f64::from(entry.label.yield_seconds);
-            let service =
-                Duration::try_from_secs_f64(lead_seconds).map(Priority::compute_service_limit);
-            (service.unwrap_or_default().as_secs_f64() - entry.served_seconds)
-                .clamp(min_seconds, remaining_seconds)
+    /// Returns the estimated work that delays a query of `own_seconds`, weighted so that its limit is that of
+    /// the wait. Unlike the measured wait it does not lag behind the arrivals, so it can be kept short.
+    fn weigh_backlog(&self, context: &Context, own_seconds: f64, is_refusable: bool) -> f64 {
+        let factor = match self.is_overloaded(context.now) {
+            true => OVERLOAD_FACTOR,
+            false if is_refusable => return 0.0,
+            false => ESTIMATE_SAFETY_FACTOR,
         };
-        let backlog_seconds: f64 = self
-            .entries
-            .values()
-            .filter(|it| it.label.accounting == Accounting::Estimated)
-            .map(estimate_delay)
-            .sum();
-        ESTIMATE_SAFETY_FACTOR * backlog_seconds
-            + match self.is_overloaded(now) {
-                true => CONTENTION_FACTOR * own_seconds + self.compute_own_yield(own_seconds),
-                false => own_seconds.min(backlog_seconds),
-            }
+        // A query overtakes heavier ones, so the heaviest are the first that do not start.
+        let estimate_delay = |entry: &Entry| {
+            let cost_ratio = (own_seconds / entry.estimate_total_seconds()).min(1.0);
+            entry.estimate_remaining_seconds() * cost_ratio.powi(2)
+        };
+        let backlog_seconds: f64 = self.entries.values().map(estimate_delay).sum();
+        factor * backlog_seconds * self.compute_busy_factor(context)
     }
 
-    /// Returns the divisor of the predicted wait while the group has idle threads. The unfinished queries
-    /// are then stalled, which a refusal would not relieve. The busy share lags behind a burst, so it
+    /// Returns whether a query of `own_seconds` starts in an overload although lighter ones fill the threads.
+    /// That is one heavy query at a time, and one other that costs over twice as much as the rest.
+    fn has_turn(&self, now: Instant, own_seconds: f64) -> bool {
+        let mut totals = self.entries.values().map(Entry::estimate_total_seconds);
+        match self.is_heavy(own_seconds) {
+            _ if !self.is_overloaded(now) => false,
+            true => self.is_heavy_share_free(now) && !totals.any(|it| self.is_heavy(it)),
+            false => totals.all(|it| self.is_heavy(it) || 2.0 * it < own_seconds),
+        }
+    }
+
+    /// Returns whether the finished heavy queries have used less than [`OVERLOAD_HEAVY_SHARE`].
+    pub(super) fn is_heavy_share_free(&self, now: Instant) -> bool {
+        now >= self.next_heavy_at
+    }
+
+    /// Returns a weight for estimates, which falls steeply while the group has idle threads. The unfinished
+    /// queries are then stalled, which a refusal would not relieve. The busy share lags behind a burst, so it
     /// applies only once the queue has been full for [`OCCUPANCY_TIME_CONSTANT`].
-    fn compute_idle_factor(&self, context: &Context) -> f64 {
+    fn compute_busy_factor(&self, context: &Context) -> f64 {
         let is_measured = self.is_congested(context.now)
             && self.full_since.is_some_and(|it| context.now > it + OCCUPANCY_TIME_CONSTANT);
         if !is_measured {
             return 1.0;
         }
         let group = context.peers.get_eligible(context.peers.get_local_group(self.class));
-        (SATURATED_BUSY_SHARE / context.loads.compute_mean_busy_share(group))
-            .clamp(1.0, 2.0)
-            .powi(2)
+        context.loads.compute_mean_busy_share(group).powi(6).max(OVERLOAD_FACTOR.recip())
     }
 
     fn predict_analyst_latency(&self, context: &Context, own_seconds: f64) -> f64 {

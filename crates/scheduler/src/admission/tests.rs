@@ -1,12 +1,13 @@
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use shoal_core::WorkloadClass::Dashboard;
-use shoal_core::{Membership, QueryId};
+use shoal_core::{Membership, NodeId, QueryId};
 
 use super::*;
 use crate::costs::{CostReport, QUERY_OVERHEAD_BYTES, compute_yield_seconds};
 use crate::message::QueryLabel;
-use crate::testing::{create_context, create_label};
+use crate::testing::{create_context, create_label, create_peers, get_start_time};
 
 /// A node of one thread, which knows the cost of every query.
 struct TestNode {
@@ -48,9 +49,7 @@ impl TestNode {
     fn add_query(&mut self, class: WorkloadClass, user_id: u64, millis: u64) {
         let work = Work { input_bytes: millis, ..Work::default() };
         let yield_seconds = compute_yield_seconds(millis as f64 / 1e3) as f32;
-        let accounting = Accounting::from_probation(self.is_refusable);
-        let label =
-            QueryLabel { work, yield_seconds, accounting, ..create_label(class, 0, user_id) };
+        let label = QueryLabel { work, yield_seconds, ..create_label(class, 0, user_id) };
         let id = QueryId(self.admitted.len() as u128);
         self.queues[class as usize].add_query(&self.context, id, label, self.context.node_id);
         self.admitted.push(id);
@@ -103,13 +102,22 @@ impl TestNode {
     }
 }
 
+/// Returns how many queries of 2 ms an overloaded node starts if it has no others.
+fn count_light_queries_in_overload() -> usize {
+    let mut node = TestNode::new();
+    node.queues[0].record_refusal(&node.context, None);
+    let count = node.fill_dashboard_queue(2);
+    assert!(count > 90, "{count}");
+    count
+}
+
 #[test]
 fn burst_is_limited_by_its_cost_and_by_the_objective() {
-    assert_eq!([2, 20].map(|millis| TestNode::new().fill_dashboard_queue(millis)), [177, 27]);
+    assert_eq!([2, 20].map(|millis| TestNode::new().fill_dashboard_queue(millis)), [177, 28]);
     let mut node = TestNode::new();
     node.context.options.dashboard_latency_objective = Duration::from_secs(1);
     node.queues[0] = QueryQueue::new(&node.context, WorkloadClass::Dashboard);
-    assert_eq!(node.fill_dashboard_queue(2), 90);
+    assert_eq!(node.fill_dashboard_queue(2), 91);
 }
 
 #[test]
@@ -121,7 +129,7 @@ fn queries_without_cost_are_limited_in_number() {
 fn dashboard_that_cannot_meet_the_objective_runs_and_locks_no_light_query_out() {
     let mut node = TestNode::new();
     assert_eq!(node.fill_dashboard_queue(60_000), 16);
-    assert!(node.fill_dashboard_queue(2) > 100);
+    assert_eq!(node.fill_dashboard_queue(2), count_light_queries_in_overload());
 }
 
 #[test]
@@ -260,42 +268,65 @@ fn stalled_queries_cause_no_refusal_while_the_threads_are_idle() {
     assert!(counts[0] == 0 && counts[1] > 30, "{counts:?}");
 }
 
-/// A known bug: a shape that has long been refused gets no precedence.
 #[test]
-#[should_panic(expected = "the heavy shape is starved")]
 fn heavy_shape_gets_a_turn_in_a_queue_that_light_ones_keep_full() {
-    let mut node = TestNode::new();
-    let work = Work { shape: 1, input_bytes: 400, ..Work::default() };
-    let report = CostReport { query: (work, Duration::from_millis(400)), ..Default::default() };
-    (0..100).for_each(|_| node.context.costs.record_report(&report));
-    node.fill_dashboard_queue(20);
-    let TestNode { context, queues, .. } = &mut node;
-    queues[0].finish_query(context, QueryId(0));
+    for is_refusable in [false, true] {
+        let mut node = TestNode { is_refusable, ..TestNode::new() };
+        let work = Work { shape: 1, input_bytes: 400, ..Work::default() };
+        let report = CostReport { query: (work, Duration::from_millis(400)), ..Default::default() };
+        (0..100).for_each(|_| node.context.costs.record_report(&report));
+        node.fill_dashboard_queue(20);
 
-    let request = AdmissionRequest { class: Dashboard, user: UserKey::default() };
-    assert!(node.is_admitted(&request, work), "the heavy shape is starved");
-    let TestNode { context, queues, .. } = &mut node;
-    let label = QueryLabel { work, ..create_label(request.class, 0, 0) };
-    queues[0].add_query(context, QueryId(0), label, context.node_id);
-    queues[0].finish_query(context, QueryId(0));
-    node.fill_dashboard_queue(20);
-    assert!(!node.is_admitted(&request, work));
+        let request = AdmissionRequest { class: Dashboard, user: UserKey::default() };
+        assert!(node.is_admitted(&request, work), "the heavy shape is starved");
+        let TestNode { context, queues, .. } = &mut node;
+        let label = QueryLabel { work, ..create_label(request.class, 0, 0) };
+        queues[0].add_query(context, QueryId(1000), label, context.node_id);
+        assert!(!node.is_admitted(&request, work));
+    }
 }
 
 #[test]
-fn keyed_queries_start_behind_a_backlog_of_refusable_ones() {
+fn heavy_queries_get_a_bounded_share_of_an_overloaded_group() {
     let mut node = TestNode { is_refusable: true, ..TestNode::new() };
-    (0..10).for_each(|_| node.add_query(Dashboard, 0, 100));
-    node.queues[0].record_refusal(&node.context, None);
-    node.context.now += Duration::from_secs(1);
     node.context.loads.local_wait_seconds = 0.3;
-    node.is_refusable = false;
-    assert!([100, 2].map(|millis| node.fill_dashboard_queue(millis)).iter().all(|it| *it > 0));
+    // Each that continues uses 1.6 s, and one starts every 2 s.
+    let verdicts = [(); 7].map(|()| {
+        node.queues[0].record_refusal(&node.context, None);
+        let probation = node.start_probation(20);
+        let has_turn = node.review_after(probation, 100, HEAVY) == "continue";
+        let service = Duration::from_millis(if has_turn { 1600 } else { 100 });
+        node.queues[0].record_service(QueryId(0), service);
+        node.context.now += Duration::from_millis(1900);
+        node.queues[0].finish_query(&node.context, QueryId(0));
+        has_turn
+    });
+    assert_eq!(verdicts, [true, false, false, false, true, false, false]);
 }
 
-/// A known bug: queries start up to the wait at which their probation refuses them.
 #[test]
-#[should_panic(expected = "the refusal is late")]
+fn overload_keeps_a_short_backlog_that_lookups_pass() {
+    for is_refusable in [false, true] {
+        let mut node = TestNode { is_refusable, ..TestNode::new() };
+        node.queues[0].record_refusal(&node.context, None);
+        assert!((5..12).contains(&node.fill_dashboard_queue(20)));
+        assert!(node.fill_dashboard_queue(2) > 40);
+    }
+}
+
+#[test]
+fn overload_starts_as_many_queries_without_a_probation_as_with_one() {
+    let [without, with] = [false, true].map(|is_refusable| {
+        let mut node = TestNode { is_refusable, ..TestNode::new() };
+        node.add_query(Dashboard, 0, 100);
+        node.queues[0].record_refusal(&node.context, None);
+        node.context.loads.local_wait_seconds = 0.3;
+        [100, 2].map(|millis| node.fill_dashboard_queue(millis))
+    });
+    assert!(without == with && !with.contains(&0), "{without:?} {with:?}");
+}
+
+#[test]
 fn refusable_query_is_refused_at_once_in_a_lasting_overload() {
     let mut node = TestNode { is_refusable: true, ..TestNode::new() };
     (0..300).for_each(|_| _ = node.fill_dashboard_queue(20));
@@ -310,9 +341,7 @@ fn refusable_query_is_refused_at_once_in_a_lasting_overload() {
     }
 }
 
-/// A known bug: a shape names no table, and an unfinished query overrides its estimate.
 #[test]
-#[should_panic(expected = "the lookup is refused")]
 fn keyed_lookup_starts_beside_one_heavy_query_of_its_shape() {
     let mut node = TestNode::new();
     node.fill_dashboard_queue(5);
@@ -401,7 +430,7 @@ fn one_analyst_cannot_lock_out_another() {
 fn queue_that_is_full_of_heavy_panels_admits_light_ones() {
     let mut node = TestNode::new();
     assert_eq!(node.fill_dashboard_queue(1000), 16);
-    assert!((150..202).contains(&node.fill_dashboard_queue(2)));
+    assert_eq!(node.fill_dashboard_queue(2), count_light_queries_in_overload());
 }
 
 #[test]
@@ -432,7 +461,30 @@ fn answer_that_costs_less_than_its_planning_is_admitted_into_a_full_queue() {
         (0..100).for_each(|_| node.context.costs.record_report(&report));
         work
     });
+    // It has the heavy queries' turn.
+    node.add_query(Dashboard, 0, 500);
     node.fill_dashboard_queue(2);
     node.context.now += Duration::from_millis(400);
     assert_eq!(works.map(|work| node.is_admitted(&request, work)), [true, false]);
+}
+
+#[test]
+fn overloaded_zone_passes_queries_only_to_one_that_is_known_to_have_room() {
+    let mut context = Context::new(create_peers(24, 3), Default::default(), get_start_time());
+    let mut queue = QueryQueue::new(&context, Dashboard);
+    let report_busy_shares = |context: &mut Context, shares: [f32; 3]| {
+        for index in (2..=24).chain([1]) {
+            context.loads.local_busy_share = shares[index as usize % 3];
+            context.loads.record_load(context.now, NodeId(index), context.loads.get_local_load());
+        }
+    };
+    let find_zones = |context: &Context, queue: &QueryQueue| -> BTreeSet<_> {
+        (0..50).filter_map(|key| queue.find_spare_driver(context, key)).map(|it| it.0 % 3).collect()
+    };
+    report_busy_shares(&mut context, [0.9, 1.0, 0.5]);
+    assert_eq!(find_zones(&context, &queue), [].into());
+    queue.record_refusal(&context, None);
+    assert_eq!(find_zones(&context, &queue), [2].into());
+    context.now += Duration::from_millis(3500);
+    assert_eq!(find_zones(&context, &queue), [].into());
 }

@@ -54,6 +54,10 @@ impl WaitingQueries {
         self.retry_at.get_or_insert(context.now + RETRY_INTERVAL);
     }
 
+    pub(super) fn count_queries(&self) -> usize {
+        self.queries.len()
+    }
+
     pub(super) fn handle_local_pause(&mut self, duration: Duration) {
         self.queries.iter_mut().for_each(|(query, _)| query.since += duration);
     }

@@ -27,7 +27,7 @@ use crate::admission::Usage;
 use crate::context::Context;
 use crate::costs::{CostReport, compute_yield_seconds};
 use crate::lease_table::{Checkpoint, LeaseTable};
-use crate::message::{Accounting, OFFER_INTERVAL, Offer, OfferKind, QueryLabel, ToWorker};
+use crate::message::{OFFER_INTERVAL, Offer, OfferKind, QueryLabel, ToWorker};
 use crate::peers::count_threads;
 use crate::policy::{Policy, Relocations};
 
@@ -93,11 +93,6 @@ impl Dispatcher {
             progressed_at: context.now,
             next_tick_at: Some(context.now + MIN_TICK_INTERVAL),
         }
-    }
-
-    /// See [`Accounting`].
-    pub(crate) fn set_probation(&mut self, has_probation: bool) {
-        self.label.accounting = Accounting::from_probation(has_probation);
     }
 
     /// Adopts the outputs that survive the previous driver.
@@ -176,10 +171,10 @@ impl Dispatcher {
     pub(crate) fn create_label(&self, worker: NodeId) -> QueryLabel {
         let mut label = self.label;
         if self.remote_workers.contains(&worker) {
-            label.accounting = Accounting::OutOfGroup;
+            label.is_out_of_group = true;
         }
         if self.policy.is_out_of_group(worker) {
-            (label.accounting, label.priority.accepted_at_micros) = (Accounting::OutOfGroup, 0);
+            (label.is_out_of_group, label.priority.accepted_at_micros) = (true, 0);
         }
         label
     }

@@ -40,6 +40,10 @@ impl Group {
         Self { class, is_for_writes: false, zone: None, prefix_bits: 0, prefix: 0 }
     }
 
+    pub(crate) fn is_in_zone(self) -> bool {
+        self.zone.is_some()
+    }
+
     pub(crate) fn is_whole_zone(self) -> bool {
         self.zone.is_some() && self.prefix_bits == 0
     }

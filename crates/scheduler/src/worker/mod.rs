@@ -17,8 +17,7 @@ use self::occupancy::{
 use crate::admission::{QueryQueue, QueryQueues};
 use crate::context::Context;
 use crate::message::{
-    Accounting, Claim, Grant, GrantedLease, Offer, OfferKind, QueryLabel, Renewal, ToDriver,
-    ToWorker,
+    Claim, Grant, GrantedLease, Offer, OfferKind, QueryLabel, Renewal, ToDriver, ToWorker,
 };
 use crate::{Action, FinishedAttempt};
 
@@ -167,7 +166,7 @@ impl Worker {
         self.next_expiry_at.get_or_insert(retained_until);
         let state = self.queries.entry(query_id).or_insert(state);
         (state.retained_until, state.label) = (retained_until, label);
-        if label.accounting != Accounting::OutOfGroup {
+        if !label.is_out_of_group {
             self.queues[class as usize].add_query(context, query_id, label, driver);
         }
         if class == WorkloadClass::Analyst && !self.user_service.contains_key(&label.user) {

@@ -1,27 +1,44 @@
 //! The loads and faults that no estimate foresees.
 
+use super::report::find_percentile;
 use super::tests::{OBJECTIVE, run_arguments};
 use super::workload::LOOKUP_TEMPLATE;
 
-pub(super) fn assert_objective_is_met(arguments: &str) {
+fn assert_objective_is_met(arguments: &str, min_answered_share: f64) {
     let report = run_arguments(arguments);
     assert!(report.compute_dashboard_p99() < OBJECTIVE, "the objective is missed: {report}");
+    assert!(report.compute_answered_share() >= min_answered_share, "too many refusals: {report}");
 }
 
 #[test]
 fn admission_notices_in_time_that_every_shape_became_costlier() {
-    assert_objective_is_met("--nodes 4 --threads 3 --warm-up 10 --duration 10 --cost-factor 10");
+    assert_objective_is_met(
+        "--nodes 4 --threads 3 --warm-up 10 --duration 10 --cost-factor 10",
+        0.55,
+    );
+}
+
+#[test]
+fn keyed_queries_are_admitted_by_their_measured_cost() {
+    assert_objective_is_met(
+        "--nodes 4 --threads 3 --warm-up 10 --duration 10 --cost-factor 10 --keyed",
+        0.55,
+    );
 }
 
 #[test]
 fn admission_notices_in_time_that_the_links_are_saturated() {
-    assert_objective_is_met("--nodes 4 --warm-up 5 --duration 10 --link-megabytes 5 --load 1");
+    assert_objective_is_met(
+        "--nodes 4 --warm-up 5 --duration 10 --link-megabytes 5 --load 1",
+        0.55,
+    );
 }
 
 #[test]
 fn cold_cluster_admits_only_the_large_files_that_it_can_read_in_time() {
     assert_objective_is_met(
         "--workload large-files --nodes 4 --threads 3 --warm-up 0 --duration 5 --load 5",
+        0.15,
     );
 }
 
@@ -33,15 +50,15 @@ fn frequent_panel_of_under_a_second_has_only_itself_refused() {
         ));
         let counts = (report.refused_dashboard_count, report.refused_heavy_count);
         assert!(counts.0 == counts.1, "other panels are refused: {report}");
+        assert!(report.count_heavy_answers() > report.refused_heavy_count / 3, "{report}");
     }
 }
 
 #[test]
 fn heavy_panel_is_admitted_only_if_it_meets_the_objective() {
     for seed in 1..=10 {
-        assert_objective_is_met(&format!(
-            "--workload large-files --nodes 6 --heavy-panel-seconds 20 --seed {seed}"
-        ));
+        let options = "--workload large-files --nodes 6 --heavy-panel-seconds 20";
+        assert_objective_is_met(&format!("{options} --seed {seed}"), 0.98);
     }
 }
 
@@ -65,6 +82,17 @@ fn lookups_are_answered_in_an_overload_by_other_queries() {
         assert!(report.compute_refused_share(LOOKUP_TEMPLATE) < 0.01, "{report}");
         assert!(report.compute_dashboard_p99() < OBJECTIVE, "{report}");
         assert!(report.compute_goodput() > 0.5, "{report}");
+    }
+}
+
+#[test]
+fn lasting_overload_leaves_no_standing_queue_and_starves_no_heavy_panel() {
+    for keys in ["", "--keyed"] {
+        let report = run_arguments(&format!("{SHIPPERS} --load 10 {keys}"));
+        assert!(find_percentile(&report.dashboard_latencies, 50) < OBJECTIVE / 10, "{report}");
+        assert!(find_percentile(&report.refusal_latencies, 50) < OBJECTIVE / 20, "{report}");
+        assert!(report.compute_answered_share() > 0.6, "{report}");
+        assert!(report.count_heavy_answers() >= 2, "{report}");
     }
 }
 

@@ -6,8 +6,6 @@
 #[cfg(test)]
 mod admission_tests;
 mod execution;
-#[cfg(test)]
-mod known_bugs;
 mod machine;
 mod report;
 #[cfg(test)]

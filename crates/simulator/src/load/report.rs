@@ -15,6 +15,9 @@ pub struct LoadReport {
     pub(super) light_latencies: Vec<Duration>,
     pub(super) analyst_latencies: Vec<Duration>,
     pub(super) refused_dashboard_count: usize,
+    /// The time from the arrival of each of those to its refusal.
+    pub(super) refusal_latencies: Vec<Duration>,
+    pub(super) lookup_latencies: Vec<Duration>,
     /// The heavy panel's share of `refused_dashboard_count`.
     pub(super) refused_heavy_count: usize,
     /// Of the admitted dashboard queries other than the heavy panel.
@@ -79,6 +82,15 @@ impl LoadReport {
             / self.scanned_bytes.values().sum::<u64>() as f64
     }
 
+    pub(super) fn compute_answered_share(&self) -> f64 {
+        let answered_count = self.dashboard_latencies.len();
+        answered_count as f64 / (answered_count + self.refused_dashboard_count) as f64
+    }
+
+    pub(super) fn count_heavy_answers(&self) -> usize {
+        self.dashboard_latencies.len() - self.ordinary_latencies.len()
+    }
+
     pub(super) fn compute_goodput(&self) -> f64 {
         self.useful_time.div_duration_f64(self.provisioned_time)
     }
@@ -87,19 +99,19 @@ impl LoadReport {
 impl fmt::Display for LoadReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let admitted_count = self.dashboard_latencies.len();
-        let offered_count = admitted_count + self.refused_dashboard_count;
         write!(
             formatter,
             "p50_ms={} p99_ms={} light_p99_ms={} analyst_p99_ms={} refused_percent={:.1} failed={} \
              goodput_percent={:.0} cpu_percent={:.1} missed_gigabytes={:.1} messages_per_query={} \
              slow_verdicts={} false_verdicts={} ordinary_p99_ms={} ordinary_refused={} heavy_refused={} \
              last_refusal_ms={} worst_template_refused_percent={:.0} cross_zone_percent={:.1} last_withdrawal_ms={} \
-             demand_percent={:.0} lookup_refused_percent={:.1} scan_skew={:.2}",
+             demand_percent={:.0} lookup_refused_percent={:.1} scan_skew={:.2} \
+             lookup_p50_ms={} refusal_p50_ms={} heavy_answered={}",
             find_percentile(&self.dashboard_latencies, 50).as_millis(),
             self.compute_dashboard_p99().as_millis(),
             find_percentile(&self.light_latencies, 99).as_millis(),
             find_percentile(&self.analyst_latencies, 99).as_millis(),
-            100.0 * self.refused_dashboard_count as f64 / offered_count as f64,
+            100.0 * (1.0 - self.compute_answered_share()),
             self.failed_count,
             100.0 * self.compute_goodput(),
             100.0 * self.cpu_time.div_duration_f64(self.provisioned_time),
@@ -117,11 +129,14 @@ impl fmt::Display for LoadReport {
             100.0 * self.demand,
             100.0 * self.compute_refused_share(LOOKUP_TEMPLATE),
             self.compute_scan_skew(),
+            find_percentile(&self.lookup_latencies, 50).as_millis(),
+            find_percentile(&self.refusal_latencies, 50).as_millis(),
+            self.count_heavy_answers(),
         )
     }
 }
 
-fn find_percentile(latencies: &[Duration], percent: usize) -> Duration {
+pub(super) fn find_percentile(latencies: &[Duration], percent: usize) -> Duration {
     let mut sorted = latencies.to_vec();
     sorted.sort_unstable();
     sorted.get(sorted.len() * percent / 100).copied().unwrap_or_default()

@@ -17,7 +17,7 @@ use shoal_scheduler::{
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::machine::Machine;
-use super::workload::{PlannedQuery, Workload};
+use super::workload::{LOOKUP_TEMPLATE, PlannedQuery, Workload};
 use super::{LoadOptions, LoadReport, SlowKind};
 use crate::node::{Node, Step};
 use crate::scenario::draw_log_millis;
@@ -359,6 +359,7 @@ impl LoadWorld {
             return;
         }
         self.report.refused_dashboard_count += 1;
+        self.report.refusal_latencies.push(self.get_now() - client.arrived_at);
         self.report.template_counts.entry(client.query.template).or_default().0 += 1;
         self.report.last_refusal_after = self.get_measured_time();
         self.report.refused_heavy_count += usize::from(client.query.is_heavy_panel);
@@ -382,6 +383,8 @@ impl LoadWorld {
             WorkloadClass::Analyst => self.report.analyst_latencies.push(latency),
             WorkloadClass::Dashboard => {
                 self.report.dashboard_latencies.push(latency);
+                let is_lookup = query.template == LOOKUP_TEMPLATE;
+                self.report.lookup_latencies.extend(is_lookup.then_some(latency));
                 self.report.ordinary_latencies.extend((!query.is_heavy_panel).then_some(latency));
                 self.report.light_latencies.extend((!query.has_large_shuffle).then_some(latency));
             }
@@ -503,6 +506,7 @@ impl LoadWorld {
             }
             Action::Notify(_, Err(_))
             | Action::NotifyUnconfirmed(..)
+            | Action::StartTrial { .. }
             | Action::ImportOutput(..)
             | Action::RecordProfile(..)
             | Action::AwaitSharedOutcome(..)

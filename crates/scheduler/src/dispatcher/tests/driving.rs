@@ -29,7 +29,7 @@ fn driver_that_was_paused_during_a_checkpoint_looks_for_a_successor_at_once() {
             accept_rule: AcceptRule::Keyed,
             planning_time: Duration::ZERO,
         };
-        let driver = &mut Driver::start(context, submission, false);
+        let driver = &mut Driver::start(context, submission, false, false);
         assert_eq!(poll_checkpoint(context, driver, Duration::from_secs(1)), Some(false));
 
         context.now += Duration::from_secs(pause_seconds);

@@ -1,0 +1,43 @@
+# L1, L2: a standing queue, starved heavy panels, and keyed queries without a probation
+
+**Found** by a tester and a reviewer (both models), as the open bugs of [the admission by measured cost](l1-l2-l4-admission-by-measured-cost.md) and [its repairs](l1-admission-regressions.md).
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| In a lasting overload every query waited up to 1 s, and refusals took 1.35 s | One limit served bursts and overloads. It applied to the measured wait, which lags behind the arrivals | From the first refusal, the limit is 0.2 s of *estimated* backlog, in which a heavier query counts by the squared ratio of the costs. Idle threads raise it | `overload_keeps_a_short_backlog_that_lookups_pass`, `lasting_overload_leaves_no_standing_queue_and_starves_no_heavy_panel` |
+| Heavy panels were starved | Both the start and the probation ranked them last | One heavy and one medium query at a time are exempt. Heavy ones get a quarter of the time at most | `heavy_shape_gets_a_turn_…`, `heavy_queries_get_a_bounded_share_…` |
+| Keyed and forwarded queries were late, or refused for another query's cost | They may run under their ID only after the accept record | They run as a *trial* under a private ID (`trials.rs`). The driver of the accepted query commits the trial's outcome | `keyed_queries_are_admitted_by_their_measured_cost`, `test_keyed_queries_have_a_probation`; half of the fault simulator's machines force trials |
+| One heavy query had keyed lookups on another table refused | A shape named no table, and an unfinished query overrode the estimate of its shape | Shapes include tables. The override applies only to a new shape | `keyed_lookup_starts_beside_one_heavy_query_of_its_shape` |
+| An overload of single-stage queries was admitted | Their first lease ends the probation, and no estimate applied | A query whose last stage scans is judged by estimates too | The tester's script |
+| One zone refused while others had room | Nothing compared zones | A node whose queries wait or are refused forwards new ones to a zone that is under four fifths as busy. That is the path of a slow node, with the client's grants | `overloaded_zone_passes_queries_only_to_one_that_is_known_to_have_room` |
+
+Deleted: the separate prediction for keyed queries, the labels' three kinds of accounting, the earlier deadline of a probation in an overload, and the check of the wait before planning, which refused evaluators' answers.
+
+## Figures
+
+FIGURES
+
+## What failed
+
+All simulated, with one or two seeds.
+
+- **A heavier query counted by the plain ratio of the costs** refused 4% of the lookups at ten times the capacity, against 1% with the square. On processes it refused 3% of them at twice the capacity.
+- **A limit of 0.14 s** lowered the medians by up to a third and refused up to four more in a hundred. **One of 0.45 s** doubled them.
+- **The earlier idle factor** (the square, from 80% down) refused 27% of `hot-files` at 52% CPU use, against 12% before. With the sixth power and the forwarding that is 13%.
+- **A shorter limit while a heavy query has its turn,** and **ignoring the wait in its probation,** answered no more heavy queries.
+- **No limit before planning** left a standing queue there at ten times `target`: refusals took 0.8 s. The limit of that queue now shrinks in an overload too.
+- **Trials only for shapes with a known, small result** left a p99 of 3.4 s after a tenfold rise of all costs.
+- **Forwarding only from a zone that is 80% busy** never started, because a few hot nodes were the limit.
+- Not built: forwarding a query after its refusal. It would need a new ID, and has used up its time by then.
+
+## Cost
+
+- A keyed or forwarded dashboard query gets its ID up to 3 s later. If its node dies, or its result is large, it runs again from the start. A trial's result files stay until they expire or the store is full.
+- A key's binding is written before the probation, so a refused query can leave one. A repeated request reuses it.
+- The shorter queue and the heavy queries' share lower the answered share by a few in a hundred.
+
+## Open
+
+- A query whose *last* stage costs far more than its estimate is accepted (`test_burst_whose_last_stage_proves_heavy_is_refused`). That stage may write result files, so a later refusal would need a way to delete them.
+- The first seconds of an overload count as a burst, and their queries wait up to 1.35 s.
+- The forwarding between zones has not run on processes.
