@@ -1,6 +1,6 @@
 # L1, L2: a standing queue, starved heavy panels, and keyed queries without a probation
 
-**Found** by a tester and a reviewer (both models), as the open bugs of [the admission by measured cost](l1-l2-l4-admission-by-measured-cost.md) and [its repairs](l1-admission-regressions.md).
+**Found** by a tester and a reviewer (both models), as the open bugs of [the admission by measured cost](l1-l2-l4-admission-by-measured-cost.md) and [its repairs](l1-refusals-after-a-pause.md).
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
