@@ -39,6 +39,7 @@ Ten nodes with saturated links had 1.8 false verdicts a run. The samples behind 
 |---|---|
 | The peak throughput came from periods of 0.1 s, and transfers are counted when they end. So 20 MB/s on a link of 48 was not a quarter of it | The period is 1 s. That alone left 1.0 a run |
 | Round trips that were within the limit while the peers reported congestion became evidence when the limit fell | A sample counts only if it was late at its time |
+| A round trip between 0.7 times the limit and the limit counted as late, but was not checked for saturation. A change of admission exposed that in one seed | The lower threshold applies only while the node is slow |
 | An idle node met five congested peers in a row, whose reported percentiles were still low | A reply says whether its sender's own probes are late, and is then ignored |
 
 **Test.** `congested_links_get_no_node_judged_slow`, with its seeds and bound unchanged.

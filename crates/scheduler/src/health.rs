@@ -186,7 +186,7 @@ impl Health {
         self.replies.push(ProbeReply {
             peer,
             round_trip_seconds: round_trip.as_secs_f32(),
-            was_late: round_trip > limit.mul_f32(RECOVERY_SHARE),
+            was_late: round_trip > limit.mul_f32(self.get_limit_share()),
             measurements,
         });
         self.update_verdict(now);
@@ -235,6 +235,10 @@ impl Health {
         self.replies.iter().map(|reply| reply.round_trip_seconds)
     }
 
+    fn get_limit_share(&self) -> f32 {
+        if self.is_slow() { RECOVERY_SHARE } else { 1.0 }
+    }
+
     fn exceeds_limit(&self, resource: Resource, share: f32) -> bool {
         self.find_typical(resource).is_some_and(|typical| {
             self.find_evidence(resource) > share * resource.compute_limit(typical)
@@ -251,7 +255,7 @@ impl Health {
             ),
             summarize_samples(self.store_latencies.iter(), 50),
         ]);
-        let share = if self.is_slow() { RECOVERY_SHARE } else { 1.0 };
+        let share = self.get_limit_share();
         let slow_resource =
             Resource::ALL.into_iter().find(|&resource| self.exceeds_limit(resource, share));
         let has_lasted = self.slow_since.is_some_and(|since| now >= since + MIN_SLOW_PERIOD);
