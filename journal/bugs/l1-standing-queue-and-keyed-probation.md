@@ -15,7 +15,27 @@ Deleted: the separate prediction for keyed queries, the labels' three kinds of a
 
 ## Figures
 
-FIGURES
+Measured on three nodes of two threads, beside a machine that was compiling: 25 s of each step, one run each, with sampled answers equal to DuckDB's. The load has lookups, light panels,
+percentiles, and the panel of small and large shippers. It uses 67% of the CPU at its first step. The second build lacks only the exemption of a turn from the yield.
+
+| Load | Build | Answered | Lookups | Large shipper | CPU | Admitted p50; p99, s | Refusals' p90, s |
+|---|---|--:|--:|--:|--:|---|--:|
+| 3 times | `54bd82ca` | 68% | 100% | 0 of 16 | 94% | 0.65; 1.77 | 1.38 |
+| | Now | 63% | 97% | 1 of 16 | 89% | 0.18; 1.84 | 0.06 |
+| 10 times | `54bd82ca` | 48% | 100% | 0 of 80 | 94% | 0.65; 1.40 | 0.02 |
+| | Now | 34% | 100% | 0 of 80 | 89% | 0.48; 1.05 | 0.03 |
+
+The last refusal came 3.7 s after the overload (0.6 s before). An earlier version with a limit of 0.14 s and the plain ratio had 61% and 44% answered, and medians of 0.17 and 0.25 s.
+
+Simulated, with one or two seeds, before and after: answered share; admitted p50 and p99 in ms.
+
+| Load | `54bd82ca` | Now |
+|---|---|---|
+| `shippers` at 2.7 times the capacity | 97%; 607; 1,595 | 93%; 278; 1,709, with 8 of 74 heavy panels |
+| The same with keys | 75%; 344; 2,508 | 95%; 256; 1,821 |
+| `shippers` at 10 times | 72%; 628; 1,540 | 68%; 131; 1,288, with 3 of 260 heavy panels |
+| All costs rise tenfold, with keys | 47%; 1,680; 7,410 | 70%; 1,480; 2,802 |
+| `hot-files` with one zone of three 2.5 times slower | 88%; 666; 2,649 | 87%; 482; 2,379 |
 
 ## What failed
 

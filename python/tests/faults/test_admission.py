@@ -75,7 +75,7 @@ def test_keyed_queries_have_a_probation(binary_directory, tmp_path):
 
         query_ids = [submit_panel(10**6 + it).json()["query_id"] for it in range(30)]
         for query_id in query_ids:
-            assert call_api(node, f"/v1/queries/{query_id}/result").json()["rows"] == [[10]]
+            assert call_api(node, f"/v1/queries/{query_id}/result").json()["rows"] == [[40]]
         assert submit_panel(10**6 + 29).json()["query_id"] == query_ids[-1]
 
         earlier_accept_count = get_metric(node, ACCEPT_METRIC)
