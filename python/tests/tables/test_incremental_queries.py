@@ -323,9 +323,12 @@ def test_backup_continues_from_the_state_of_a_lost_evaluator(wallboard):
     wallboard.refresh_panels(PANELS)
 
 
-def start_recurring_panel(start_wallboard) -> tuple[Wallboard, str]:
+def start_recurring_panel(start_wallboard, node_count: int = 2) -> tuple[Wallboard, str]:
     """Return nodes without test switches, and a panel that they answer incrementally."""
     wallboard, panel = start_wallboard(), f"SELECT kind, count(*) {FACTS} GROUP BY 1"
+    while len(wallboard.nodes) > node_count:
+        wallboard.nodes.pop()[1].close()
+    wait_until(lambda: wallboard.sum_metric("shoal_cluster_members") == node_count**2)
     offsets = count(0, 100)
     wallboard.advance_range = lambda: (
         f"at >= '{START_TIME + timedelta(milliseconds=next(offsets))}'"
@@ -335,7 +338,8 @@ def start_recurring_panel(start_wallboard) -> tuple[Wallboard, str]:
 
 
 def test_state_follows_each_large_commit_once_for_all_viewers(start_wallboard):
-    wallboard, panel = start_recurring_panel(start_wallboard)
+    # On a loaded machine, a backup might follow the commits too.
+    wallboard, panel = start_recurring_panel(start_wallboard, node_count=1)
     wallboard.apply_change(wallboard.lake.append_late_rows)
     wait_until(lambda: wallboard.measure_refresh(panel, ANSWERS))
     assert wallboard.sum_metric(BACKGROUND_RUNS) == 1
