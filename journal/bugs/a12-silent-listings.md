@@ -17,3 +17,8 @@ tool from browsing a catalog, and the protocols have no row for an error. `test_
 
 **A regression, fixed.** A tester (a model) found that one ORC table failed SQLAlchemy's reflection of its schema, which names all tables in one query. Only a query for a single table now gets the
 error (`test_unreadable_table_does_not_hide_another_named_one`).
+
+**The cost, removed.** The requests were the checks that each directory is a table. A warehouse of 256 tables or more on an object store now remembers for 10 s which directories passed
+(`listed_tables.rs`). It still lists the directories and checks the unknown ones, so a new table and a deleted directory show at once. It also lists each directory once instead of twice.
+One case is stale for those 10 s: a table whose files are deleted while hidden ones remain. An exact alternative, one recursive listing, would take a request for each 1,000 data files.
+`test_listing_of_many_tables_checks_only_new_directories` counts the requests.

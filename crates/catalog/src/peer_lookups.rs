@@ -146,7 +146,9 @@ impl PeerLookups {
                     route.miss_count = 0;
                     return Ok(value);
                 }
-                (route.miss_count, route.missed_at) = (route.miss_count + 1, Some(Instant::now()));
+                // No query waits for a poll, and the direct polls of all nodes would load the catalog.
+                route.miss_count += u32::from(!matches!(kind, LookupKind::RecentDigest));
+                route.missed_at = Some(Instant::now());
             }
             Ok(None) => route.lock().failed_peer = Some(peer),
             Err(_) => {

@@ -15,6 +15,7 @@ import pytest
 import requests
 
 from shoal_check.cluster import REPOSITORY_ROOT, Cluster
+from support.nodes import wait_until
 
 TIMEOUT_SECONDS = 120
 FILE_COUNT = 12
@@ -236,6 +237,8 @@ def test_log_has_fields_and_no_colours(binary_directory, tmp_path, log_format):
     ):
         query_id = post_query(url, "SELECT 'confidential'")
         fetch_result(url, query_id)
+        # A thread of its own writes the log, and the node is killed.
+        wait_until(lambda: log_path.read_text().endswith("\n"))
 
     (line,) = log_path.read_text().splitlines()
     assert "\x1b" not in line and "confidential" not in line

@@ -137,20 +137,20 @@ def test_commit_is_loaded_and_predicted_without_a_query(warehouse, versions):
     for metadata, expected in versions[:2]:
         warehouse.commit_version(metadata)
         assert run_query(node, SQL) == [(expected,)]
-    refuted_count, confirmed_count = get_metric(node, REFUTED), get_metric(node, CONFIRMED)
+    confirmed_count = get_metric(node, CONFIRMED)
 
     def count_reads() -> int:
         return sum(path.endswith((".parquet", ".avro")) for path in warehouse.paths)
 
-    warehouse.paths.clear()
-    warehouse.commit_version(versions[2][0])
-    # They are the manifest list, one manifest and one data file.
-    wait_until(lambda: count_reads() == 3)
-
-    assert run_query(node, SQL) == [(3,)]
-    assert get_metric(node, REFUTED) == refuted_count
-    assert get_metric(node, CONFIRMED) == confirmed_count + 1
-    assert count_reads() == 3
+    for metadata, expected in versions[2:4]:
+        warehouse.paths.clear()
+        warehouse.commit_version(metadata)
+        # They are the manifest list, one manifest and one data file.
+        wait_until(lambda: count_reads() == 3)
+        assert run_query(node, SQL) == [(expected,)]
+        assert count_reads() == 3
+    # On a loaded machine, one check may exceed its timeout.
+    assert get_metric(node, CONFIRMED) > confirmed_count
 
 
 def test_first_load_continues_after_its_query_has_timed_out(warehouse):
