@@ -1,13 +1,13 @@
 # L5: stragglers were copied late, and congested links got healthy nodes judged slow
 
-**Found** by the simulator's tests. One passed only by chance, and the other was an expected failure. All figures here are simulated.
+**Found** by the simulator's tests. One passed only by chance, and the other was an expected failure. Figures are simulated unless stated.
 
 ## Stragglers
 
 **Cause.** A driver knew only a batch's age, which includes its fetch and its wait for a thread. So a straggler of 47 ms was copied after about 500 ms,
 while batches that had only waited were copied in vain and used up the budget. If the other replica was down, the copy read the store.
 
-**Fix.** A renewal carries the time for which the batch has had a thread, and the driver compares that with the stage's compute times. Every winning copy is refunded.
+**Fix.** A renewal carries the time for which the batch has had a thread, and the driver compares that with the stage's compute times. A winning copy is refunded, except for a cold read.
 A copy runs on the same healthy node if no other has the data.
 
 `--workload large-files --load 0.5 --slow-nodes 1 --stragglers 0.01 --kill-every 60`: the mean p99 of four seeds, which is about 1,100 ms without faults. Differences under 60 ms are noise.
@@ -22,7 +22,13 @@ A copy runs on the same healthy node if no other has the data.
 | And six times instead of three, with a second copy of a late copy | 1,395 | 476 |
 | A retry on the same node instead of the second copy (kept; five seeds) | 1,391 | 454 |
 
-The five ratios to the healthy run were then 1.16 to 1.33, against 1.34 to 1.48. The healthy runs use 0.5% more of the CPU.
+The healthy runs use 0.5% more of the CPU.
+
+**That version (`a9688195`) was harmful on processes.** With two of six nodes at half speed and 125 queries a second, it copied 14,000 and 18,000 tasks in 20 s instead of 6, and 10 and 20% were refused instead of 5%.
+The simulator's estimates are exact and its secondary replicas warm, and real ones are neither. Now the expected time includes the node's measured slowdown, four batches of the same stage and query must have finished,
+and a copy that reads the store stays charged. Charging every winning copy its compute time raised the mean ratio below to 1.32. This correction has not run on processes.
+
+With it and `../choosing-replicas.md`, the ratios of eight seeds to their healthy runs are 1.13 to 1.40, with a mean of 1.26. Six seeds had 1.34 to 1.48 before, with a mean of 1.42.
 
 **Why not 1.2.** The panel that sets p99 has tasks of 350 ms, and three fifths of its runs have a straggler. That shows only after 350 ms, and the copy takes as long again.
 An earlier copy would need the executor to report its progress through a task.

@@ -65,6 +65,10 @@ impl Measurements {
         *seconds = seconds.max(latency.as_secs_f32());
     }
 
+    pub(crate) fn get_cpu_slowdown(&self) -> f32 {
+        self.0[Resource::Cpu as usize]
+    }
+
     pub(crate) fn get_store_seconds(&self) -> f32 {
         self.0[Resource::StoreLink as usize]
     }

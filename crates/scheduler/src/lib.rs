@@ -37,6 +37,7 @@ mod policy;
 mod prober;
 mod scheduler;
 mod short_path;
+mod speed;
 mod sweeper;
 #[cfg(test)]
 mod testing;

@@ -4,24 +4,20 @@
 //! the speed would be saturated, and delay every query, while the others are half idle.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use shoal_core::{NodeId, ReadCounts, WorkloadClass};
 
 use crate::Peer;
+use crate::speed::{MIN_SLOWDOWN, SpeedMeter};
 use crate::window::find_median;
 
-/// The time of a smaller batch is mostly fixed costs.
-const MIN_SAMPLE_TIME: Duration = Duration::from_millis(2);
-/// A sample is limited to this factor in either direction, because an estimate may be far off.
-const MAX_SAMPLE_RATIO: f32 = 4.0;
-/// The weight of one sample.
-const SAMPLE_WEIGHT: f32 = 0.01;
 /// The weight that the earlier scan batches keep when one is added.
 const SCAN_DECAY: f64 = 0.9995;
-/// A smaller difference from the median node may be noise, and is not worth moving tasks for.
-const MIN_SLOWDOWN: f32 = 1.2;
+/// A message with a slowdown outside this range is ignored.
+const SLOWDOWN_RANGE: RangeInclusive<f32> = 0.1..=1e4;
 /// An earlier report of a wait is ignored. Otherwise refusals would keep it from being replaced.
 const MAX_WAIT_AGE: Duration = Duration::from_millis(500);
 /// A node hears from each of its partners about once a second.
@@ -55,8 +51,7 @@ pub(crate) struct Loads {
     pub(crate) local_busy_share: f32,
     /// The longest time for which a dashboard's tasks have been due and unclaimed.
     pub(crate) local_wait_seconds: f32,
-    /// A moving average of logarithms.
-    local_log_slowdown: f32,
+    pub(crate) local_speed: SpeedMeter,
     /// From each node's latest message, with its arrival.
     loads: BTreeMap<NodeId, (Load, Instant)>,
 }
@@ -65,15 +60,6 @@ pub(crate) struct Loads {
 pub(crate) struct Slowdowns(BTreeMap<NodeId, f64>);
 
 impl Loads {
-    /// Records a batch that this node ran.
-    pub(crate) fn record_batch(&mut self, estimated_time: Duration, compute_time: Duration) {
-        if estimated_time >= MIN_SAMPLE_TIME {
-            let ratio = compute_time.div_duration_f32(estimated_time);
-            let sample = ratio.clamp(MAX_SAMPLE_RATIO.recip(), MAX_SAMPLE_RATIO).ln();
-            self.local_log_slowdown += SAMPLE_WEIGHT * (sample - self.local_log_slowdown);
-        }
-    }
-
     /// Records a dashboard's scan batch that this node has finished.
     pub(crate) fn record_scan(&mut self, reads: ReadCounts) {
         let read_bytes = reads.memory_bytes + reads.disk_bytes + reads.store_bytes;
@@ -86,13 +72,18 @@ impl Loads {
         self.store_bytes / self.read_bytes.max(1.0)
     }
 
+    /// Returns [`Load::slowdown`]. Unlike [`Slowdowns`], it is not relative to other nodes.
+    pub(crate) fn get_slowdown(&self, node_id: NodeId) -> f64 {
+        self.loads.get(&node_id).map_or(1.0, |(load, _)| load.slowdown.into())
+    }
+
     pub(crate) fn is_cache_short(&self, node_id: NodeId) -> bool {
         self.loads.get(&node_id).is_some_and(|(load, _)| load.is_cache_short)
     }
 
     pub(crate) fn get_local_load(&self) -> Load {
         Load {
-            slowdown: self.local_log_slowdown.exp(),
+            slowdown: self.local_speed.compute_slowdown(),
             backlogs: self.local_backlogs,
             is_cache_short: self.is_local_cache_short,
             busy_share: self.local_busy_share,
@@ -101,7 +92,7 @@ impl Loads {
     }
 
     pub(crate) fn record_load(&mut self, now: Instant, node_id: NodeId, load: Load) {
-        if (MAX_SAMPLE_RATIO.recip()..=MAX_SAMPLE_RATIO).contains(&load.slowdown) {
+        if SLOWDOWN_RANGE.contains(&load.slowdown) {
             self.loads.insert(node_id, (load, now));
         }
     }

@@ -219,9 +219,10 @@ impl HealthProber {
         self.next_peer_probe_at = context.now + MEAN_PEER_PROBE_INTERVAL.mul_f64(jitter);
     }
 
-    pub(crate) fn handle_slowdown(&mut self, now: Instant, slowdown: f32) {
-        self.health.record_slowdown(now, slowdown);
-        self.next_cpu_probe_at = Some(now + CPU_PROBE_INTERVAL);
+    pub(crate) fn handle_slowdown(&mut self, context: &mut Context, slowdown: f32) {
+        self.health.record_slowdown(context.now, slowdown);
+        context.loads.local_speed.cpu_slowdown = self.health.get_measurements().get_cpu_slowdown();
+        self.next_cpu_probe_at = Some(context.now + CPU_PROBE_INTERVAL);
     }
 
     pub(crate) fn handle_store_latency(&mut self, now: Instant, latency: Duration) {

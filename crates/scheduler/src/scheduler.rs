@@ -473,7 +473,7 @@ impl Scheduler {
                 self.warmer.handle_attempt_finished(context, attempt_id, compute_time);
                 self.worker.handle_attempt_finished(context, attempt_id, result);
             }
-            Event::SlowdownMeasured(slowdown) => self.prober.handle_slowdown(context.now, slowdown),
+            Event::SlowdownMeasured(slowdown) => self.prober.handle_slowdown(context, slowdown),
             Event::CacheTurnoverMeasured { is_fast } => {
                 self.warmer.handle_cache_turnover(context, is_fast)
             }

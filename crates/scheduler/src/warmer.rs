@@ -156,6 +156,12 @@ impl Warmer {
             let run =
                 Run { query_id, remaining: warm_up, attempts, batch_count, cold_batch_count: 0 };
             self.run.insert(run).start_attempts(context);
+        } else if let group = context.peers.get_local_group(WorkloadClass::Dashboard)
+            && context.peers.find_small_zone(group).is_some()
+            && context.peers.is_warm(context.node_id)
+        {
+            // It has no secondary replicas, so most replies are empty.
+            self.next_request_at += REQUEST_TIMEOUT;
         }
     }
 

@@ -20,9 +20,11 @@ impl Dispatcher {
         let is_eligible =
             !context.peers.is_excluded(worker) && !self.policy.excludes_worker(context, worker);
         let thread_count = context.peers.get_thread_count(worker);
+        let slowdown = self.policy.slowdowns.get_factor(worker);
         let describe_claimant = |leases: &[GrantedLease]| {
             let is_idle = leases.len() < claim.idle_thread_count as usize;
             let granted_time: Duration = leases.iter().map(|lease| lease.compute_time).sum();
+            let granted_time = granted_time.mul_f64(slowdown);
             let backlog =
                 if is_idle { Duration::ZERO } else { claim.backlog + granted_time / thread_count };
             Claimant { id: worker, backlog, is_idle }
@@ -64,17 +66,18 @@ impl Dispatcher {
         context.send(worker, self.query_id, ToWorker::Grant(self.create_label(worker), grant));
     }
 
-    /// Grants a dashboard's small batch without an offer, if `worker` has claimed one in advance.
+    /// Grants a dashboard's small batches without an offer, if `worker` has claimed them in advance.
     /// Returns whether it did.
     pub(super) fn answer_standing_claim(&mut self, context: &mut Context, worker: NodeId) -> bool {
-        let is_granted = self.label.priority.class == WorkloadClass::Dashboard
+        if self.label.priority.class == WorkloadClass::Dashboard
             && !self.open_offers.contains_key(&worker)
-            && self.policy.has_only_small_batch(worker)
-            && context.peers.take_standing_claim(worker);
-        if is_granted {
-            self.handle_claim(context, worker, Claim { batch_count: 1, ..Claim::default() });
+            && let Some(batch_count) = self.policy.count_small_batches(context, worker)
+            && context.peers.take_standing_claims(worker, batch_count)
+        {
+            self.handle_claim(context, worker, Claim { batch_count, ..Claim::default() });
+            return true;
         }
-        is_granted
+        false
     }
 
     pub(crate) fn handle_decline(&mut self, context: &mut Context, worker: NodeId) {

@@ -284,13 +284,10 @@ impl Peers {
         *count = MAX_STANDING_CLAIMS.min(*count + 1);
     }
 
-    /// Returns whether the node had one.
-    pub(crate) fn take_standing_claim(&mut self, id: NodeId) -> bool {
-        self.standing_claims
-            .get_mut(&id)
-            .filter(|count| **count > 0)
-            .map(|count| *count -= 1)
-            .is_some()
+    /// Returns whether the node had `batch_count` of them.
+    pub(crate) fn take_standing_claims(&mut self, id: NodeId, batch_count: u32) -> bool {
+        let count = self.standing_claims.get_mut(&id).filter(|count| **count >= batch_count);
+        count.map(|count| *count -= batch_count).is_some()
     }
 
     pub(crate) fn is_unreachable(&self, id: NodeId) -> bool {

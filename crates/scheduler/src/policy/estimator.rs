@@ -16,6 +16,8 @@ const BATCH_OVERHEAD_BYTES: u64 = 128 << 10;
 /// What a node waits for a scan task that is not in its cache: the footer, then the columns.
 const COLD_READ_LATENCY: Duration = Duration::from_millis(150);
 const COLD_READ_NANOS_PER_BYTE: u64 = 5;
+/// With fewer finished batches, the spread of a stage's rates is unknown.
+const MIN_SPREAD_SAMPLE_COUNT: usize = 4;
 
 /// It uses percentiles, so that a few slow nodes do not move the estimates.
 pub(super) struct Estimator {
@@ -116,6 +118,10 @@ impl Estimator {
 
     pub(super) fn is_calibrated(&self) -> bool {
         self.is_calibrated
+    }
+
+    pub(super) fn has_rate_spread(&self) -> bool {
+        self.samples.iter().len() >= MIN_SPREAD_SAMPLE_COUNT
     }
 
     /// Returns the compute time that few batches of `cost` exceed.

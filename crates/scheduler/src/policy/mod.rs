@@ -53,7 +53,7 @@ pub(crate) struct Policy {
     pub(crate) group: Group,
     /// Whether the secondary replicas are outside the zone of `group`.
     pub(crate) has_remote_replicas: bool,
-    slowdowns: Slowdowns,
+    pub(crate) slowdowns: Slowdowns,
     stages: Vec<StagePolicy>,
     /// The nodes that get no tasks of this query, because they lack a resource for them.
     pub(crate) exhausted_workers: BTreeSet<NodeId>,
@@ -156,12 +156,22 @@ impl Policy {
         times.reduce(|left, right| left + right)
     }
 
-    /// Returns whether the queued tasks of `worker` are known to form one batch of the least size.
-    pub(crate) fn has_only_small_batch(&self, worker: NodeId) -> bool {
-        let mut stages = self.stages.iter().filter(|it| it.queues.get_queue(worker).is_some());
-        stages.next().is_some_and(|stage| stage.estimator.is_calibrated())
-            && stages.next().is_none()
-            && self.estimate_queued_time(worker) < Some(MIN_BATCH_TIME)
+    /// Returns the number of batches that the queued tasks of `worker` form, if they are known to
+    /// delay no other query: they fit one batch of the least size, or one for each thread of an idle node.
+    pub(crate) fn count_small_batches(&self, context: &Context, worker: NodeId) -> Option<u32> {
+        let (mut batch_count, mut total_time) = (0, Duration::ZERO);
+        for StagePolicy { queues, estimator, .. } in &self.stages {
+            let Some(queue) = queues.get_queue(worker) else { continue };
+            let time =
+                estimator.is_calibrated().then(|| estimator.estimate_compute_time(queue.cost))?;
+            batch_count += 1 + u32::from(time.div_duration_f64(MIN_BATCH_TIME) as u16);
+            total_time += time;
+        }
+        let backlog = context.loads.estimate_backlog(context.now, worker, self.class);
+        let is_idle = backlog < MIN_BATCH_TIME.as_secs_f64();
+        let thread_count = if is_idle { context.peers.get_thread_count(worker) } else { 1 };
+        let time = total_time.mul_f64(self.slowdowns.get_factor(worker));
+        (batch_count > 0 && time < MIN_BATCH_TIME * thread_count).then_some(batch_count)
     }
 
     pub(crate) fn estimate_compute_time(&self, stage: usize, tasks: &[TaskIndex]) -> Duration {
@@ -221,7 +231,7 @@ impl Policy {
         for queue in self.stages.iter_mut().filter_map(|stage| stage.queues.get_queue_mut(worker)) {
             if now > queue.start_expected_at + OFFER_INTERVAL / 2 {
                 queue.overdue_since.get_or_insert(queue.start_expected_at);
-                queue.is_advertised = false;
+                queue.advertised_nodes.clear();
             }
             queue.start_expected_at = now + backlog;
         }
@@ -251,7 +261,9 @@ impl Policy {
         for (_, deposit) in deposits.extract_if(.., has_overlap) {
             // A copy that wins has shown that the batch was slow, and not heavy.
             if *kind == AttemptKind::Speculative {
-                context.repeat_budget.refund_time(deposit);
+                // Its cold read is extra work all the same.
+                let cold_time = compute_time * u32::from(reads.store_bytes > 0);
+                context.repeat_budget.refund_time(deposit.saturating_sub(cold_time));
             }
         }
         if tasks.iter().any(|&task| queues.is_queued(task)) {
@@ -343,8 +355,17 @@ impl Policy {
                 is_warm && (self.has_remote_replicas || !context.loads.is_cache_short(node_id))
                     || replicas.is_spread(task)
             }
+            _ if replicas.list_replicas(task).any(|it| it == node_id) => is_warm,
             _ => self.is_out_of_group(node_id),
         }
+    }
+
+    /// Returns a key that orders nodes by backlog, and then by speed. Similar nodes have equal keys, or
+    /// all drivers would choose the same one.
+    fn rank_load(&self, context: &Context, node_id: NodeId) -> (u64, u64) {
+        let backlog = context.loads.estimate_backlog(context.now, node_id, self.class);
+        let batch_count = backlog / self.get_max_batch_time().as_secs_f64();
+        (batch_count as u64, (2.0 * self.slowdowns.get_factor(node_id)) as u64)
     }
 
     fn rate_node(&self, context: &Context, node_id: NodeId) -> Suitability {

@@ -108,8 +108,9 @@ impl Policy {
                     let mut replicas =
                         ScanReplicas::new(members, &mut replica_table, scan_tasks, may_overflow);
                     if self.has_remote_replicas {
-                        replicas.replace_lost_secondaries(scan_tasks, |it| {
-                            context.peers.is_eligible(it)
+                        replicas.order_remote_replicas(|it| {
+                            let load = is_balanced.then(|| self.rank_load(context, it));
+                            (Reverse(self.rate_node(context, it)), load)
                         });
                     } else if is_balanced && self.class == WorkloadClass::Dashboard {
                         replicas.spread_hot_tasks(&mut replica_table, scan_tasks, |node_id| {
@@ -236,17 +237,17 @@ impl Policy {
             return self.spread_buckets(context, table, index, tasks, excluded);
         };
         let replicas = self.stages[index].replicas.as_ref()?;
-        let can_retry = lease.run_time.is_some()
+        let can_retry = self.stages[index].get_comparable_run_time(lease).is_some()
             && context.now < lease.renewed_at + 2 * RENEWAL_INTERVAL
             && !lease.is_blocked
             && self.rate_node(context, lease.worker) == Suitability::Ready
             && self.slowdowns.get_factor(lease.worker) == 1.0;
         let choose_node = |&task: &TaskIndex| {
-            let rated = replicas.get_pair(task).map(|node_id| match node_id == lease.worker {
+            let rated = replicas.list_replicas(task).map(|node_id| match node_id == lease.worker {
                 true => (node_id, Suitability::Ineligible),
                 false => (node_id, self.rate_node(context, node_id)),
             });
-            let replica = rated.into_iter().rev().max_by_key(|&(_, suitability)| suitability)?;
+            let replica = rated.min_by_key(|&(_, suitability)| Reverse(suitability))?;
             let key = scan_tasks[task as usize].locality_key;
             let target @ (node_id, is_out_of_group) =
                 self.choose_scan_node(context, key, replica, excluded)?;

@@ -1,6 +1,6 @@
 //! The tasks of one stage that wait for a claim, by preferred node.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Instant;
 
 use shoal_core::{NodeId, TaskIndex};
@@ -25,8 +25,9 @@ pub(super) struct TaskQueue {
     pub(super) start_expected_at: Instant,
     /// The first start that the node has missed since its last claim.
     pub(super) overdue_since: Option<Instant>,
-    /// Whether the other replicas of its tasks have been told that it lags.
-    pub(super) is_advertised: bool,
+    /// The other replicas of its tasks that have been told that it lags, and when further ones may be.
+    pub(super) advertised_nodes: BTreeSet<NodeId>,
+    pub(super) next_advertisement_at: Instant,
 }
 
 impl TaskQueue {
@@ -72,7 +73,8 @@ impl TaskQueues {
             peak_cost: 0,
             start_expected_at: now,
             overdue_since: None,
-            is_advertised: false,
+            advertised_nodes: BTreeSet::new(),
+            next_advertisement_at: now,
         });
         queue.tasks.push_back(task);
         queue.cost += self.costs[task as usize];

@@ -13,6 +13,7 @@ use super::{Claimant, MIN_BATCH_TIME, Policy, StagePolicy, get_max_batch_length}
 use crate::Mechanism;
 use crate::context::Context;
 use crate::lease_table::{Batch, Lease, LeaseTable};
+use crate::loads::Slowdowns;
 use crate::message::OFFER_INTERVAL;
 use crate::window::find_percentile;
 use crate::worker::RENEWAL_INTERVAL;
@@ -28,6 +29,8 @@ const OVERDUE_BATCH_FACTOR: u32 = 3;
 /// The same for a batch that has had a thread for longer than its stage's slower batches. Unlike a
 /// wait, that does not end with other work.
 const OVERRUN_FACTOR: u32 = 6;
+/// A queue that still lags after this time is offered to further replicas.
+const ADVERTISEMENT_INTERVAL: Duration = Duration::from_millis(100);
 /// A worker is presumed to have stopped after this many intervals without the expected message.
 const SILENT_INTERVAL_COUNT: u32 = 3;
 /// The finish time of work on such a node.
@@ -90,6 +93,12 @@ impl StagePolicy {
         MIN_GAIN + context.congestion_delay + DEVIATION_FACTOR * self.estimator.get_deviation()
     }
 
+    /// Returns [`Lease::run_time`] if batches of the same stage and query show what to expect. Other
+    /// queries of the shape may have selected far fewer rows.
+    pub(super) fn get_comparable_run_time(&self, lease: &Lease) -> Option<Duration> {
+        lease.run_time.filter(|_| self.estimator.has_rate_spread())
+    }
+
     /// Returns for how long a loading batch is presumed to fetch the outputs of other stages. After that,
     /// a scan is presumed to read its own files, which another replica may have cached.
     fn get_max_fetch_time(&self) -> Duration {
@@ -104,6 +113,7 @@ impl StagePolicy {
     fn estimate_queue_finish(
         &self,
         context: &Context,
+        slowdowns: &Slowdowns,
         owner: NodeId,
         queue: &TaskQueue,
     ) -> Duration {
@@ -115,8 +125,9 @@ impl StagePolicy {
             queue.list_stealable_tasks().next().map(|it| self.queues.costs[it as usize]);
         // A start that is overdue is expected to be late by as much again.
         let delay = context.now - queue.overdue_since.unwrap_or(queue.start_expected_at);
+        let cost = thread_cost.max(last_cost.unwrap_or(0)) as f64 * slowdowns.get_factor(owner);
         (queue.start_expected_at - context.now).max(delay)
-            + self.estimator.estimate_latency(thread_cost.max(last_cost.unwrap_or(0)), false)
+            + self.estimator.estimate_latency(cost as u64, false)
     }
 
     /// Returns the time until the attempt of `lease` reports.
@@ -133,11 +144,12 @@ impl StagePolicy {
         let latency = self.estimator.estimate_latency(cost, is_cold);
         let due = if context.peers.is_excluded(lease.worker) {
             lease.granted_at + EXCLUDED_SLOWDOWN * (MIN_GAIN + latency)
-        } else if let Some(run_time) = lease.run_time {
+        } else if let Some(run_time) = self.get_comparable_run_time(lease) {
             let run_time = run_time + (context.now - lease.renewed_at);
-            let overrun =
-                run_time.saturating_sub(self.estimator.estimate_max_cpu_time(cost, is_cold));
-            let cpu_time = self.estimator.estimate_cpu_time(cost, is_cold);
+            let slowdown = context.loads.get_slowdown(lease.worker).max(1.0);
+            let max_time = self.estimator.estimate_max_cpu_time(cost, is_cold).mul_f64(slowdown);
+            let cpu_time = self.estimator.estimate_cpu_time(cost, is_cold).mul_f64(slowdown);
+            let overrun = run_time.saturating_sub(max_time);
             return cpu_time.saturating_sub(run_time).max(OVERRUN_FACTOR * overrun);
         } else {
             // A copy would wait as long for the same holders, and add to their load.
@@ -186,8 +198,9 @@ impl Policy {
         leases: impl Iterator<Item = &'a Lease>,
     ) -> Duration {
         let stage = &self.stages[index];
-        let queued = (stage.queues.list_queues())
-            .map(|(owner, queue)| (owner, stage.estimate_queue_finish(context, owner, queue)));
+        let queued = (stage.queues.list_queues()).map(|(owner, queue)| {
+            (owner, stage.estimate_queue_finish(context, &self.slowdowns, owner, queue))
+        });
         let running =
             leases.map(|lease| (lease.worker, stage.estimate_lease_finish(context, lease)));
         let mut finish_times: BTreeMap<_, _> =
@@ -209,9 +222,9 @@ impl Policy {
         relocations: &mut Relocations,
     ) {
         let stage = &self.stages[index];
-        let mut advertised_owners = Vec::new();
+        let mut advertisements = Vec::new();
         for (owner, queue) in stage.queues.list_queues() {
-            let finish_time = stage.estimate_queue_finish(context, owner, queue);
+            let finish_time = stage.estimate_queue_finish(context, &self.slowdowns, owner, queue);
             let has_gain = |is_cold| {
                 queue.list_stealable_tasks().take(1).any(|task| {
                     let latency = stage
@@ -225,25 +238,44 @@ impl Policy {
             {
                 relocations.stealable_queue_count += 1;
             }
-            if let Some(replicas) =
-                stage.replicas.as_ref().filter(|_| !queue.is_advertised && has_gain(false))
-            {
-                advertised_owners.push(owner);
-                relocations.preferred_nodes.extend(queue.list_stealable_tasks().flat_map(|task| {
-                    let others =
-                        replicas.get_pair(task).into_iter().filter(|&node_id| node_id != owner);
-                    others
-                        .filter(|&node_id| self.is_cached(context, index, task, node_id))
-                        .collect::<Vec<_>>()
-                }));
+            if context.now >= queue.next_advertisement_at && has_gain(false) {
+                let find_thief =
+                    |task| self.find_warm_thief(context, index, task, owner, finish_time);
+                let thieves: BTreeSet<_> =
+                    queue.list_stealable_tasks().filter_map(find_thief).collect();
+                advertisements.push((owner, thieves));
             }
         }
-        relocations.preferred_nodes.retain(|&node_id| context.peers.is_eligible(node_id));
-        for owner in advertised_owners {
+        for (owner, thieves) in advertisements {
             if let Some(queue) = self.stages[index].queues.get_queue_mut(owner) {
-                queue.is_advertised = true;
+                queue.next_advertisement_at = context.now + ADVERTISEMENT_INTERVAL;
+                queue.advertised_nodes.extend(&thieves);
+                relocations.preferred_nodes.extend(thieves);
             }
         }
+    }
+
+    /// Returns the replica of a queued task that could start it first, if that is before `finish_time`
+    /// and it has had no offer yet. Each offer costs messages, which are scarce in a burst.
+    fn find_warm_thief(
+        &self,
+        context: &Context,
+        index: usize,
+        task: TaskIndex,
+        owner: NodeId,
+        finish_time: Duration,
+    ) -> Option<NodeId> {
+        let stage = &self.stages[index];
+        let advertised_nodes = &stage.queues.get_queue(owner)?.advertised_nodes;
+        let candidates = stage.replicas.as_ref()?.list_replicas(task).filter(|&id| {
+            id != owner
+                && !advertised_nodes.contains(&id)
+                && context.peers.is_eligible(id)
+                && self.is_cached(context, index, task, id)
+        });
+        let thief = candidates.min_by_key(|&id| self.rank_load(context, id))?;
+        let backlog = context.loads.estimate_backlog(context.now, thief, self.class);
+        (backlog < finish_time.saturating_sub(MIN_GAIN).as_secs_f64()).then_some(thief)
     }
 
     /// Returns whether `claimant` would get a batch although it has no queued tasks.
@@ -296,7 +328,7 @@ impl Policy {
         let min_gain = if own_cost > 0 { MIN_BATCH_TIME } else { stage.compute_min_gain(context) };
         let mut victims: Vec<_> = (queues.list_queues())
             .map(|(owner, queue)| {
-                (stage.estimate_queue_finish(context, owner, queue), owner, queue)
+                (stage.estimate_queue_finish(context, &self.slowdowns, owner, queue), owner, queue)
             })
             .filter(|&(finish_time, ..)| finish_time > thief.backlog + min_gain)
             .collect();
@@ -363,7 +395,7 @@ impl Policy {
                 && !(lease.is_loading
                     && context.now < lease.granted_at + stage.get_max_fetch_time()));
         // The deviation is that of waits, which a running batch has behind it.
-        let min_gain = match lease.run_time {
+        let min_gain = match stage.get_comparable_run_time(lease) {
             Some(_) => MIN_GAIN + context.congestion_delay,
             None => stage.compute_min_gain(context),
         };

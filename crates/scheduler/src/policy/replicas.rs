@@ -39,12 +39,12 @@ pub(super) enum Suitability {
     Ready,
 }
 
-/// The two replicas of each slot, as indexes of one list of members. A slot is scored on its first
+/// The two replicas of each slot and the first of a third zone, as indexes of one list of members. A slot is scored on its first
 /// use, so placing a task takes constant time until the membership changes.
 pub(crate) struct ReplicaTable {
     /// The zone of all first replicas, if they are confined to one.
     pub(crate) primary_zone: Option<u64>,
-    pairs: Vec<Option<[u32; 2]>>,
+    replicas: Vec<Option<[u32; 3]>>,
     /// The bytes of each slot that this node's recent dashboards have scanned.
     scanned_bytes: Vec<u64>,
     total_bytes: u64,
@@ -56,7 +56,7 @@ impl Default for ReplicaTable {
         let slot_count = SLOT_COUNT as usize;
         Self {
             primary_zone: None,
-            pairs: vec![None; slot_count],
+            replicas: vec![None; slot_count],
             scanned_bytes: vec![0; slot_count],
             total_bytes: 0,
             scan_count: 0,
@@ -85,10 +85,17 @@ impl ReplicaTable {
         (4.0 * share * member_count as f64) as usize
     }
 
-    fn find_pair(&mut self, members: &[Peer], locality_key: u64) -> [usize; 2] {
-        let score_slot = || find_top_two(members, derive_slot_key(locality_key), self.primary_zone);
-        let pair = self.pairs[(locality_key % SLOT_COUNT) as usize].get_or_insert_with(score_slot);
-        pair.map(|index| index as usize)
+    fn find_replicas(&mut self, members: &[Peer], locality_key: u64) -> [usize; 3] {
+        let score_slot = || {
+            let key = derive_slot_key(locality_key);
+            let [first, second] = find_top_two(members, key, self.primary_zone);
+            let zones = [first, second].map(|index| members[index as usize].zone);
+            let others = (0..).zip(members).filter(|(_, it)| !zones.contains(&it.zone));
+            let third = others.max_by_key(|(_, peer)| compute_score(peer, key));
+            [first, second, third.map_or(second, |(index, _)| index)]
+        };
+        let slot = &mut self.replicas[(locality_key % SLOT_COUNT) as usize];
+        slot.get_or_insert_with(score_slot).map(|index| index as usize)
     }
 }
 
@@ -100,6 +107,8 @@ pub(super) struct ScanReplicas {
     /// The tasks and their costs, smallest first, so that what overflows is small and much the same
     /// in each query. It is empty if balancing is off.
     balancing_order: Vec<(usize, u64)>,
+    /// For each task, the primary replica of a third zone. It is empty unless each zone caches all tasks.
+    tertiaries: Vec<usize>,
     /// See [`Self::spread_hot_tasks`].
     spread_tasks: BTreeSet<TaskIndex>,
 }
@@ -111,14 +120,17 @@ impl ScanReplicas {
         tasks: &[ScanTask],
         is_balanced: bool,
     ) -> Self {
-        let mut pairs: Vec<_> =
-            tasks.iter().map(|task| table.find_pair(members, task.locality_key)).collect();
+        let (mut pairs, mut tertiaries): (Vec<_>, Vec<_>) = (tasks.iter())
+            .map(|task| table.find_replicas(members, task.locality_key))
+            .map(|[first, second, third]| ([first, second], third))
+            .unzip();
+        tertiaries.retain(|_| table.primary_zone.is_some());
         let mut balancing_order: Vec<_> =
             tasks.iter().map(measure_task).enumerate().filter(|_| is_balanced).collect();
         balancing_order.sort_unstable_by_key(|&(index, cost)| (cost, tasks[index].locality_key));
         let replicas = Self { members: members.to_vec(), balancing_order, ..Self::default() };
         replicas.balance_loads(&mut pairs, &vec![Suitability::Ready; members.len()]);
-        Self { pairs, ..replicas }
+        Self { pairs, tertiaries, ..replicas }
     }
 
     /// A hot task has more replicas, which are the next by rendezvous hash. The one with the least
@@ -149,21 +161,21 @@ impl ScanReplicas {
         }
     }
 
-    /// Replaces each second replica that is not eligible with the primary of a third zone. Call it only
-    /// if each zone caches all tasks.
-    pub(super) fn replace_lost_secondaries(
-        &mut self,
-        tasks: &[ScanTask],
-        is_eligible: impl Fn(NodeId) -> bool,
-    ) {
-        let is_lost: Vec<_> = self.members.iter().map(|peer| !is_eligible(peer.id)).collect();
-        for (task, pair) in tasks.iter().zip(&mut self.pairs).filter(|(_, it)| is_lost[it[1]]) {
-            let (zones, key) =
-                (pair.map(|it| self.members[it].zone), derive_slot_key(task.locality_key));
-            let others = (0..).zip(&self.members).filter(|(_, it)| !zones.contains(&it.zone));
-            let third = others.max_by_key(|(_, peer)| compute_score(peer, key));
-            pair[1] = third.map_or(pair[1], |(index, _)| index);
+    /// Makes the better of each task's two replicas in other zones, by the least `rank_node`, its second.
+    pub(super) fn order_remote_replicas<Rank: Ord>(&mut self, rank_node: impl Fn(NodeId) -> Rank) {
+        let ranks: Vec<_> = self.members.iter().map(|peer| rank_node(peer.id)).collect();
+        for ([_, second], third) in std::iter::zip(&mut self.pairs, &mut self.tertiaries) {
+            if ranks[*third] < ranks[*second] {
+                std::mem::swap(second, third);
+            }
         }
+    }
+
+    /// Returns the pair of `task`, and then its replica in a third zone, if it has one.
+    pub(super) fn list_replicas(&self, task: TaskIndex) -> impl Iterator<Item = NodeId> {
+        let pair = self.pairs[task as usize];
+        let third = self.tertiaries.get(task as usize).filter(|it| !pair.contains(it));
+        pair.into_iter().chain(third.copied()).map(|index| self.members[index].id)
     }
 
     /// Returns whether the second replica of `task` should run it even if it must read it first.

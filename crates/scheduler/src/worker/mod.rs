@@ -265,6 +265,7 @@ impl Worker {
             return;
         }
         self.advanced_at = now;
+        context.loads.local_speed.advance_clock(elapsed);
         let is_dashboard = |it: &&Attempt| {
             self.queries[&it.query_id].label.priority.class == WorkloadClass::Dashboard
         };
@@ -322,8 +323,17 @@ impl Worker {
         self.has_changed = true;
         if let Ok(finished) = &result {
             self.record_service(attempt.query_id, finished.summary.compute_time);
-            context.loads.record_batch(attempt.estimated_time, finished.summary.compute_time);
+            let (speed, compute_time) =
+                (&mut context.loads.local_speed, finished.summary.compute_time);
+            speed.record_estimate(attempt.estimated_time, compute_time);
             let class = self.queries[&attempt.query_id].label.priority.class;
+            if class == WorkloadClass::Dashboard {
+                let thread_count = self.thread_count.max(1);
+                speed.record_contention(
+                    attempt.run_time / thread_count,
+                    compute_time / thread_count,
+                );
+            }
             if attempt.is_scan && class == WorkloadClass::Dashboard {
                 context.loads.record_scan(finished.summary.reads);
             }
@@ -513,7 +523,9 @@ impl Worker {
             if let Some(&OpenOffer { rank, pending_claim: None, .. }) = self.offers.get(key) {
                 let ahead = self.offers.values().filter(|other| other.rank < rank);
                 let offered_time: Duration = ahead.map(|other| other.offer.compute_time).sum();
-                let backlog = (offered_time + sum_remaining_times(occupancy, rank))
+                let slowdown = context.loads.local_speed.compute_slowdown();
+                let backlog = (offered_time.mul_f32(slowdown)
+                    + sum_remaining_times(occupancy, rank))
                     / self.thread_count.max(1);
                 context.send(key.driver, key.query_id, ToDriver::Defer(backlog));
             }

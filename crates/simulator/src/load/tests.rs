@@ -155,6 +155,13 @@ fn work_leaves_a_node_that_is_occupied_by_other_work() {
 }
 
 #[test]
+fn task_whose_two_replicas_are_occupied_runs_in_the_third_zone() {
+    let report = run_arguments(&format!("{TARGET_CLUSTER} --stalled-nodes 3 --duration 5"));
+    assert_eq!(report.refused_dashboard_count, 0, "{report}");
+    assert!(report.compute_dashboard_p99() < OBJECTIVE / 3, "{report}");
+}
+
+#[test]
 fn nearly_all_queries_wait_through_a_short_stall_of_all_nodes() {
     let options = "--workload target --nodes 8 --link-megabytes 200 --share-loads --warm-up 25";
     let stall = "--stalled-nodes 8 --stall-seconds 1.8 --duration 4";

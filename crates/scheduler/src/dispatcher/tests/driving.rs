@@ -49,3 +49,24 @@ fn wrong_wall_clock_moves_a_query_by_seconds_at_most() {
         assert_eq!(QueryLabel::new(&header, &create_graph()).priority.accepted_at_micros, expected);
     }
 }
+
+#[test]
+fn standing_claims_cover_the_small_batches_of_several_scans() {
+    let task = ScanTask { descriptor: Bytes::new(), locality_key: 0, cost_bytes: 1000 };
+    let scan = Stage { tasks: Tasks::Scan(vec![task]), ..create_scan(0) };
+    let inputs = [0, 1].map(|stage| StageInput { stage, mode: InputMode::Broadcast }).into();
+    let join = Stage { tasks: Tasks::Buckets(1), inputs, ..create_scan(0) };
+    for (claim_count, expected_lease_count) in [(1, 0), (2, 2)] {
+        let mut context = create_context(1, MEMBER_COUNT);
+        let work = crate::costs::Work { input_bytes: 1 << 20, ..Default::default() };
+        let stages = vec![(work, Duration::from_millis(1))];
+        context.costs.record_report(&CostReport { stages, ..Default::default() });
+        for _ in 0..claim_count {
+            (1..=MEMBER_COUNT).for_each(|index| context.peers.add_standing_claim(NodeId(index)));
+        }
+        let stages = vec![scan.clone(), scan.clone(), join.clone()];
+        let mut driver = TestDriver::with_class(context, WorkloadClass::Dashboard, stages);
+        driver.dispatcher.start(&mut driver.context);
+        assert_eq!(driver.dispatcher.table.list_leases().count(), expected_lease_count);
+    }
+}
