@@ -196,6 +196,13 @@ impl Health {
         self.update_verdict(now);
     }
 
+    /// Notes a late reply that congestion explains. The late ones around it probably have that cause too.
+    pub(crate) fn record_congestion(&mut self) {
+        if !self.is_slow() {
+            self.replies.retain(|reply| !reply.was_late);
+        }
+    }
+
     pub(crate) fn forget_peer(&mut self, now: Instant, peer: NodeId) {
         self.replies.retain(|reply| reply.peer != peer);
         self.update_verdict(now);

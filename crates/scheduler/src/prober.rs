@@ -293,7 +293,9 @@ impl HealthProber {
                     self.timely_reply_at = now;
                 }
                 // The peer's link explains a late reply as well as this node's would.
-                if !(is_busy || is_late && is_congested) {
+                if is_busy || is_late && is_congested {
+                    self.health.record_congestion();
+                } else {
                     self.health.record_reply(now, from, round_trip, measurements);
                 }
                 if is_busy || !is_late {

@@ -548,7 +548,8 @@ impl LoadWorld {
         self.report.cross_zone_bytes += if from_zone == to_zone { 0 } else { size_bytes };
         let sent_at = self.get_machine(from).egress.enqueue_work(now, duration);
         let received_at = self.get_machine(to).ingress.enqueue_work(now, duration);
-        if duration > NETWORK_LATENCY {
+        // Small transfers are counted only on a busy link, which saves events.
+        if sent_at.max(received_at) > now + NETWORK_LATENCY {
             self.schedule_step(from, sent_at, NodeStep::CountTraffic(size_bytes));
             self.schedule_step(to, received_at, NodeStep::CountTraffic(size_bytes));
         }
