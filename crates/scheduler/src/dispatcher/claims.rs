@@ -71,7 +71,7 @@ impl Dispatcher {
     pub(super) fn answer_standing_claim(&mut self, context: &mut Context, worker: NodeId) -> bool {
         if self.label.priority.class == WorkloadClass::Dashboard
             && !self.open_offers.contains_key(&worker)
-            && let Some(batch_count) = self.policy.count_small_batches(context, worker)
+            && let Some(batch_count) = self.policy.count_small_batches(worker)
             && context.peers.take_standing_claims(worker, batch_count)
         {
             self.handle_claim(context, worker, Claim { batch_count, ..Claim::default() });

@@ -156,22 +156,13 @@ impl Policy {
         times.reduce(|left, right| left + right)
     }
 
-    /// Returns the number of batches that the queued tasks of `worker` form, if they are known to
-    /// delay no other query: they fit one batch of the least size, or one for each thread of an idle node.
-    pub(crate) fn count_small_batches(&self, context: &Context, worker: NodeId) -> Option<u32> {
-        let (mut batch_count, mut total_time) = (0, Duration::ZERO);
-        for StagePolicy { queues, estimator, .. } in &self.stages {
-            let Some(queue) = queues.get_queue(worker) else { continue };
-            let time =
-                estimator.is_calibrated().then(|| estimator.estimate_compute_time(queue.cost))?;
-            batch_count += 1 + u32::from(time.div_duration_f64(MIN_BATCH_TIME) as u16);
-            total_time += time;
-        }
-        let backlog = context.loads.estimate_backlog(context.now, worker, self.class);
-        let is_idle = backlog < MIN_BATCH_TIME.as_secs_f64();
-        let thread_count = if is_idle { context.peers.get_thread_count(worker) } else { 1 };
-        let time = total_time.mul_f64(self.slowdowns.get_factor(worker));
-        (batch_count > 0 && time < MIN_BATCH_TIME * thread_count).then_some(batch_count)
+    /// Returns the number of stages with tasks queued at `worker`, if all of those tasks together are
+    /// known to take less than a batch of the least size.
+    pub(crate) fn count_small_batches(&self, worker: NodeId) -> Option<u32> {
+        let stages = self.stages.iter().filter(|it| it.queues.get_queue(worker).is_some());
+        let is_small = stages.clone().all(|stage| stage.estimator.is_calibrated())
+            && self.estimate_queued_time(worker)? < MIN_BATCH_TIME;
+        is_small.then(|| stages.count() as u32)
     }
 
     pub(crate) fn estimate_compute_time(&self, stage: usize, tasks: &[TaskIndex]) -> Duration {
