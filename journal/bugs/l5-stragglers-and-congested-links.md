@@ -39,7 +39,7 @@ An earlier copy would need the executor to report its progress through a task.
 
 ## Congested links
 
-Ten nodes with saturated links had 1.8 false verdicts a run. The samples behind them showed three causes.
+Ten nodes with saturated links had 1.8 false verdicts a run. The samples behind them showed these causes.
 
 | Cause | Fix |
 |---|---|
@@ -47,5 +47,6 @@ Ten nodes with saturated links had 1.8 false verdicts a run. The samples behind 
 | Round trips that were within the limit while the peers reported congestion became evidence when the limit fell | A sample counts only if it was late at its time |
 | A round trip between 0.7 times the limit and the limit counted as late, but was not checked for saturation. A change of admission exposed that in one seed | The lower threshold applies only while the node is slow |
 | An idle node met five congested peers in a row, whose reported percentiles were still low | A reply says whether its sender's own probes are late, and is then ignored |
+| Those fixes still left about one verdict in twenty runs | A reply that congestion explains discards the late ones before it. The simulator also left transfers of under 12 kB out of a node's traffic, which a real node counts; it now counts them on a busy link. With all rows, 32 seeds had none |
 
 **Test.** `congested_links_get_no_node_judged_slow`, with its seeds and bound unchanged.
