@@ -20,18 +20,18 @@ and the messages for each query. The faults start with a burst of wallboards. Ea
 | The less loaded of the two other zones' primaries is the secondary | 718; 45 | 1,604; 42 |
 | A lagging task is offered to one replica that could start it earlier, and to the next after 100 ms | 656; 41 | 603; 37 |
 | Speed includes the CPU sample and the contention, and scales the estimates of queues | 645; 42 | 510; 36 |
-| Standing claims for several small batches, and no empty warm-ups (the kept code) | 627; 38 | 501; 32 |
+| No empty warm-ups, and that day's changes to admission and copies (the kept code) | 625; 40 | 486; 35 |
 
-The first row varies widely: two seeds of the commit before `bugs/l5-stragglers-and-congested-links.md` gave 818. Without faults, p99 is 468 ms at `--load 0.52`.
-With one node slowed tenfold, stragglers and a kill it is 528, or 1.13 times that; six seeds of 20 s had 1.38 times before. With half-slow nodes, 31% of the bytes cross zones instead of 27%.
+The first row varies widely: two seeds of the commit before `bugs/l5-stragglers-and-congested-links.md` gave 818. Without faults, p99 is 457 ms at `--load 0.52`.
+With one node slowed tenfold, stragglers and a kill it is 524, or 1.10 to 1.18 times that; six seeds of 20 s had 1.38 times before. With half-slow nodes, 29% of the bytes cross zones instead of 27%.
 
 ## Messages of a light query
 
 In the same cluster, at `--load 0.4`, a query had 35 messages: 9.5 reports, 7.8 grants, 6.5 notices of its end, 4.1 claims, 3.1 offers, 1.3 for warm-ups, 1.2 deferrals, 0.9 for probes and 0.6 others.
 A final stage of under 30 ms already ran on the driver, and most of a portal panel's 246 tasks are its empty buckets, which cost no message.
 
-A standing claim covered only one batch of one stage, so a join's scans, or 12 ms on four idle threads, needed an offer and a claim. And the nodes of a small zone asked for warm-ups that were nearly always empty.
-With both changed, a query has 29 messages instead of 36 at `--load 0.52`. The notices remain: they release memory and end a query's count in admission.
+A standing claim covered only one batch of one stage, so a join's scans needed an offer and a claim. And the nodes of a small zone asked for warm-ups that were nearly always empty.
+With both changed, and fewer offers to thieves, a query has 32 messages instead of 36 at `--load 0.52`. The simulator has no joins, so the gain of the first change is not measured. The notices remain: they release memory and end a query's count in admission.
 
 ## On processes
 
@@ -61,4 +61,6 @@ That took the two figures to 1.19 and 1.43, and p99 down by 5%. It read 11 GB fr
 - **Offering a lagging queue to both other zones at once** helped occupied nodes (704 ms), but not half-slow ones (935 against 818), some of which were then judged slow.
 - **Stealing sooner,** with a lower required gain and repeated offers to all replicas, raised the half-slow case to 1,278 ms. The stolen batches had one task of 2 ms each.
 - **Moving even the smallest scans off a slower node** gained nothing (626 against 645), and noise then moved 10% of a healthy cluster's bytes across zones instead of 6%.
+- **Leasing up to 5 ms for each thread of an idle node without an offer** gave 29 messages. But at full load, light panels were then refused in 2 seeds of 24 instead of none,
+  probably because such batches pass the worker's queue.
 - **Cold steals within a small zone** changed no p99 by more than 3%. A burst of 170 CPU-seconds on the two newest days ended after 2.0 s with or without them, against a limit of 1.8 s.
