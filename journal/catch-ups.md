@@ -38,7 +38,8 @@ Each is one run on eight exclusive cores of a busy machine, with the `s3` profil
 
 So the declined requests fall to a fifth, but **the tail of this small cluster improves by only a sixth, and its CPU use not at all:** it refused nothing before, and a quarter of its queries are not
 incremental. The early requests gain about 12 ms, which may be noise. Catch-ups still take up to 1.4 s for under 0.2 s of CPU, and why is unknown.
-A slow evaluator still raises p99 by 2.3 times, where 1.5 is promised. `overload_disables_incremental_state` passed with "Waiting", and was not repeated.
+The full `slow_evaluator_raises_p99`, on twelve nodes, now passes: p99 rose from 0.23 to 0.37 s, and to 0.45 s in the first 10 s, where the tester had 1.06 and 1.7 s at `1ef05d79`.
+That is still over the promised 1.5 times. `overload_disables_incremental_state` passed with "Waiting", and was not repeated.
 
 ## Costs
 
