@@ -27,6 +27,7 @@ mod skew;
 mod split;
 mod stages;
 mod template;
+mod time_bounds;
 
 use std::sync::Arc;
 
@@ -55,10 +56,12 @@ pub use reuse::{CacheableScan, IndexedResults, ReusedResults};
 pub use scan_size::check_scan_size;
 pub use skew::{HotKeyCounters, Percentile, SelectPercentiles};
 pub use split::{
-    JoinedTable, OrderStatistic, PercentileReaders, ScanFilter, get_builtin, list_columns,
-    separate_joined_tables, trace_scan_column,
+    JoinedInput, JoinedTable, OrderStatistic, PercentileReaders, ScanFilter, WindowReach,
+    get_builtin, list_columns, list_joined_inputs, separate_joined_tables, trace_leaf_column,
+    trace_scan_column,
 };
 pub use stages::StagedPlan;
+pub use time_bounds::{TimeBound, replace_time_bounds};
 
 /// A shared plan node.
 pub type PlanRef = Arc<dyn ExecutionPlan>;
@@ -191,7 +194,7 @@ pub fn plan_stages(plan: PlanRef, options: &SplitOptions) -> Result<StagedPlan> 
         .and_then(|plan| hidden_rows::split_with_placeholders(plan, options))
         .and_then(|plan| {
             if options.is_incremental {
-                recurrence::break_window_ties(plan)
+                recurrence::break_window_ties(plan).map(split::add_broadcast_keys)
             } else if options.is_fragment_cache_enabled {
                 cache_key::add_cache_keys(plan)
             } else {

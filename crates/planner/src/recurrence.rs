@@ -22,7 +22,7 @@ use crate::ordering::{rebuild_plan, sort_plan};
 use crate::split::list_window_functions;
 use crate::stages::{PlannedStage, PlannedTasks};
 use crate::{
-    Exchange, Fragment, JoinChoice, JoinIndexes, PlanRef, SkewHandling, SplitOptions, StagedPlan,
+    Fragment, JoinChoice, JoinIndexes, PlanRef, SkewHandling, SplitOptions, StagedPlan,
     list_columns,
 };
 
@@ -84,20 +84,16 @@ impl SplitOptions {
     }
 }
 
-/// Makes the windows directly above the shuffle of a scan deterministic, by sorting by all columns.
-/// Their output for the rows of a key can then be computed again, in order to subtract it.
+/// Makes each window above a sort deterministic, by sorting by all columns. Its output for the rows of
+/// a key can then be computed again, in order to subtract it.
 pub(crate) fn break_window_ties(mut plan: StagedPlan) -> Result<StagedPlan> {
-    let is_scan =
-        Vec::from_iter(plan.stages.iter().map(|it| matches!(it.tasks, PlannedTasks::Scan(_))));
     let extend_sort = |operator: PlanRef| {
         let sort =
             list_window_functions(&operator).and_then(|_| operator.children()[0].downcast_ref());
-        let reads_scan = |sort: &&SortExec| {
-            Exchange::from_plan(sort.input())
-                .is_some_and(|it| is_scan[it.get_input().stage as usize])
-                && sort.input().schema().fields().iter().all(|it| !it.data_type().is_nested())
+        let is_flat = |sort: &&SortExec| {
+            sort.input().schema().fields().iter().all(|it| !it.data_type().is_nested())
         };
-        let Some(sort) = sort.filter(reads_scan) else { return Ok(Transformed::no(operator)) };
+        let Some(sort) = sort.filter(is_flat) else { return Ok(Transformed::no(operator)) };
         let columns = list_columns(&sort.input().schema()).into_iter();
         let keys = sort.expr().iter().cloned().chain(columns.map(PhysicalSortExpr::new_default));
         let sorted = sort_plan(Arc::clone(sort.input()), keys, sort.fetch());

@@ -101,7 +101,7 @@ pub use filter::SegmentFilter;
 pub use fragment_cache::{
     CachedResult, IndexLookup, KeySet, PartialResult, ResultScope, ResultSlot, ReuseMode,
     ReuseOptions, ReusePlan, RowSet, RowSetReader, ScanScope, ScopedResult, UnitResult,
-    find_moved_rows, separate_row_sets,
+    find_moved_rows, find_rows_in_range, separate_row_sets,
 };
 pub use int96::has_undeclared_zone;
 pub use peer_reads::{ColumnPeers, PeerRequest, PeerRole};

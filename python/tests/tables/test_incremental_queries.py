@@ -29,6 +29,8 @@ HOUR_COUNT = 150
 LARGE_ROW_COUNT, ROW_GROUP_LENGTH = 66_000, 40_000
 SMALL_ROW_COUNT, SMALL_FILE_COUNT = 40, 6
 ID_COUNT = LARGE_ROW_COUNT + SMALL_ROW_COUNT * SMALL_FILE_COUNT
+#: The rows of a parcel are spread over all files and hours.
+PARCEL_COUNT = 20_011
 FACTS = "FROM db.facts WHERE {range}"
 PAYMENTS = "(SELECT id, paid FROM db.payments WHERE {range}) p"
 LATEST_ROWS = (
@@ -96,6 +98,87 @@ PANELS = [
     "SELECT count(*), sum(amount) FROM db.facts WHERE {range} AND at < '2000-01-01'",
 ]
 
+LAST_ROWS = (
+    "(SELECT parcel, id, kind, at, weight,"
+    f" row_number() OVER (PARTITION BY parcel ORDER BY at DESC, id, kind, weight) n {FACTS}) t"
+)
+GAPS = (
+    "(SELECT kind, weight, id::text AS name,"
+    " at - lag(at) OVER (PARTITION BY parcel ORDER BY at, id, kind, weight) gap"
+    f" {FACTS}) t"
+)
+TOTALS = f"(SELECT parcel, max(at) last_at, count(*) n {FACTS} GROUP BY 1) t"
+#: Each has a window, a subquery or a bound outside of its range. A change costs them only its keys.
+KEYED_PANELS = [
+    "SELECT kind, count(*) FROM (SELECT DISTINCT ON (parcel) kind"
+    f" {FACTS} ORDER BY parcel, at DESC, kind) t GROUP BY 1",
+    f"SELECT kind, sum(n) FROM db.facts JOIN {TOTALS} USING (parcel)"
+    " WHERE {range} AND at = last_at GROUP BY 1",
+    f"SELECT n, count(*) FROM db.payments p LEFT JOIN {TOTALS} ON p.id = parcel"
+    " WHERE {range} GROUP BY 1",
+    f"SELECT paid % 7, kind, count(*) FROM {LAST_ROWS} JOIN {PAYMENTS} USING (id)"
+    " WHERE n = 1 GROUP BY 1, 2",
+    f"SELECT paid % 7, count(*) FROM {LAST_ROWS} LEFT JOIN {PAYMENTS} USING (id)"
+    " WHERE n = 1 GROUP BY 1",
+    f"SELECT label, count(*) FROM {LAST_ROWS} JOIN db.regions USING (kind) WHERE n = 1 GROUP BY 1",
+    f"SELECT id, at FROM {LAST_ROWS} WHERE n = 1 ORDER BY at DESC, id LIMIT 10",
+    f"SELECT kind, max(gap), min(weight), max(name), bool_or(gap > '130 h') FROM {GAPS} GROUP BY 1",
+    f"SELECT min(at), max(at) FILTER (WHERE kind = 1) FROM {LAST_ROWS} WHERE n = 1",
+    f"SELECT n, count(*), max(parcel) FROM {TOTALS}"
+    " WHERE extract(minute FROM last_at) < 9 GROUP BY 1",
+    "SELECT kind, count(*), sum(amount) FILTER (WHERE {range}) FROM db.facts GROUP BY 1",
+    "SELECT ({range}), count(DISTINCT parcel / 9), sum(CASE WHEN {range} THEN weight END)"
+    " FROM db.facts GROUP BY 1",
+    "SELECT n, count(*) FROM (SELECT sum(weight), count(*) n, max(at) at FROM db.facts"
+    " GROUP BY parcel) t WHERE {range} GROUP BY 1",
+    f"SELECT k, sum(id) FROM (SELECT kind k, id {FACTS}"
+    f" UNION ALL SELECT paid, id FROM {PAYMENTS}) t GROUP BY 1",
+    "SELECT kind, stddev(weight), corr(weight, amount::float8), count(DISTINCT amount)"
+    f" {FACTS} GROUP BY 1",
+    "SELECT kind, sum(id::numeric / (amount + 1))::text, variance(id::numeric / 7)"
+    f" {FACTS} GROUP BY 1",
+    "SELECT kind, count(*) FROM db.facts WHERE {range} OR amount < 50 GROUP BY 1",
+    "SELECT kind, sum(paid) FILTER (WHERE {range})"
+    " FROM (SELECT id, kind FROM db.facts) f JOIN db.payments USING (id) GROUP BY 1",
+    f"SELECT kind, count(*) FROM (SELECT id::text k, kind {FACTS}) f"
+    " JOIN (SELECT id::text k, sum(paid) s FROM db.payments WHERE {range} GROUP BY 1) p USING (k)"
+    " WHERE s > 9 GROUP BY 1",
+    "SELECT kind, count(*) FROM (SELECT kind, rank() OVER (PARTITION BY parcel::text ORDER BY at) n"
+    f" {FACTS}) t WHERE n = 2 GROUP BY 1",
+]
+#: A change costs these many rows, because of their NULL keys or large groups.
+SKEWED_PANELS = [
+    "SELECT kind, count(*) FROM db.facts f JOIN (SELECT amount, min(id) first_id, count(*) n"
+    f" {FACTS} GROUP BY 1) t ON f.amount IS NOT DISTINCT FROM t.amount"
+    " WHERE {range} AND id < first_id + n * 9 GROUP BY 1",
+    f"SELECT amount, kind, min(at), max(at), bit_xor(id) {FACTS} GROUP BY 1, 2",
+    f"SELECT parcel / 50, parcel, min(at), bit_xor(id) {FACTS} AND parcel < 3000 GROUP BY 1, 2",
+    f"SELECT kind, count(*) {FACTS} AND NOT EXISTS (SELECT FROM {TOTALS}"
+    " WHERE t.parcel = facts.amount AND n > 3) GROUP BY 1",
+    *(
+        f"SELECT {outputs} FROM (SELECT id, kind, amount, {function} OVER (PARTITION BY route"
+        f" ORDER BY {order}, id, kind, amount {frame}) n {FACTS}) t {rest}"
+        for outputs, function, order, frame, rest in [
+            ("kind, sum(n * id), max(n - id)", "lag(id, 2)", "at", "", "GROUP BY 1"),
+            (
+                "sum(n * id)",
+                "sum(id)",
+                "kind DESC, at",
+                "ROWS BETWEEN 1 PRECEDING AND 3 FOLLOWING",
+                "",
+            ),
+            ("sum(n * id)", "lead(id)", "amount NULLS FIRST", "", ""),
+            ("n > 4, n = 1, sum(id)", "row_number()", "at DESC", "", "GROUP BY 1, 2"),
+            ("id, n", "rank()", "at", "", "WHERE n <= 3"),
+            ("sum(n * id)", "row_number()", "at", "", "WHERE n > 3"),
+        ]
+    ),
+    f"SELECT id % 9000, sum(id::numeric / (amount + 1))::text {FACTS}"
+    " AND id % 9000 < 999 GROUP BY 1",
+    f"SELECT id, amount {FACTS} AND amount < 9",
+    f"SELECT id, at {FACTS} ORDER BY at DESC, id LIMIT 3",
+]
+
 
 class LargeLake(Lake):
     """It has NULLs, floats and a second fact table. Appended rows repeat earlier IDs."""
@@ -120,6 +203,8 @@ class LargeLake(Lake):
                 "kind": self.sample_values(ids, 7),
                 "amount": self.sample_values(ids, 1000),
                 "weight": [it and it / 7 - 3.3 for it in self.sample_values(ids, 10**6)],
+                "route": [min(it * it % 499, 40) for it in ids],
+                "parcel": [it * 7919 % PARCEL_COUNT for it in ids],
             }
 
         return self.write_rows(
@@ -275,6 +360,31 @@ def test_refresh_computes_only_the_changed_rows(wallboard):
     assert wallboard.sum_metric(ANSWERS) == answer_count + len(INVERTIBLE_PANELS)
 
 
+def test_windows_subqueries_and_bounds_cost_only_their_changed_keys(wallboard):
+    wallboard.steps, panels = (-3, -1, 1, 4), KEYED_PANELS + SKEWED_PANELS
+    wallboard.refresh_panels(panels)
+    for change in list_row_changes(wallboard.lake):
+        wallboard.apply_change(change)
+        wallboard.refresh_panels(panels)
+    wallboard.steps = (-1, 1)
+    for panel in KEYED_PANELS:
+        wallboard.refresh_panels([panel])
+        answer_count, row_count = map(wallboard.sum_metric, [ANSWERS, COMPUTED_ROWS])
+        for _ in range(3):
+            wallboard.refresh_panels([panel])
+        assert wallboard.sum_metric(ANSWERS) == answer_count + 3, panel
+        assert wallboard.sum_metric(COMPUTED_ROWS) - row_count < LARGE_ROW_COUNT / 20, panel
+
+
+def test_extremes_above_a_window_outlast_their_kept_values(wallboard):
+    """More than the kept values leave the range, and the range then returns to them."""
+    panel = f"SELECT min(at), max(at), min(id), max(id) FROM {LAST_ROWS} WHERE n < 3"
+    for step in [4] * 20 + [-4] * 20:
+        wallboard.steps = (step,)
+        wallboard.refresh_panels([panel, SKEWED_PANELS[-1]])
+    assert wallboard.sum_metric(COMPUTED_ROWS) < 20 * LARGE_ROW_COUNT
+
+
 def test_extreme_is_kept_until_its_last_row_is_removed(wallboard):
     wallboard.steps = (1,)
     wallboard.refresh_panels(TIED_EXTREME_PANELS)
@@ -312,15 +422,16 @@ def test_identical_queries_take_one_incremental_answer(start_wallboard):
 
 def test_backup_continues_from_the_state_of_a_lost_evaluator(wallboard):
     wallboard.steps = (-1, 0, 1)
-    wallboard.refresh_panels(PANELS)
-    wait_until(lambda: wallboard.sum_metric(REPLICAS) >= len(PANELS))
+    panels = PANELS + KEYED_PANELS
+    wallboard.refresh_panels(panels)
+    wait_until(lambda: wallboard.sum_metric(REPLICAS) >= len(panels))
     wallboard.nodes.pop()[1].close()
     wait_until(lambda: wallboard.sum_metric("shoal_cluster_members") == 1)
     wallboard.apply_change(wallboard.lake.delete_keys)
     wallboard.apply_change(wallboard.lake.upsert_payments)
     for panel in INVERTIBLE_PANELS:
         assert 0 < wallboard.measure_refresh(panel, COMPUTED_ROWS) < LARGE_ROW_COUNT / 20, panel
-    wallboard.refresh_panels(PANELS)
+    wallboard.refresh_panels(panels)
 
 
 def start_recurring_panel(start_wallboard, node_count: int = 2) -> tuple[Wallboard, str]:

@@ -1,12 +1,15 @@
-//! Keeps the output of a stage that reads shuffled rows, and updates it for the keys that changed.
+//! Keeps the output of a stage, and updates it for the rows or the keys that changed.
 //!
-//! Such a stage may run on any subset of its keys. So its new output is the old one, minus that for
-//! the old rows of the changed keys, plus that for their new rows.
+//! A stage may run on any subset of its scan's rows, or of its shuffle's keys. So its new output is the
+//! old one, minus that for the old rows of the changed ones, plus that for their new rows.
 
+use std::iter::zip;
 use std::sync::Arc;
 
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::compute::{concat_batches, filter_record_batch};
+use arrow::row::{RowConverter, Rows, SortField};
+use bytes::Bytes;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::execution::TaskContext;
@@ -17,12 +20,13 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use shoal_planner::{PlanRef, is_deterministic};
 
 use super::hash_index::KeyHash;
-use super::keyed_rows::{KeyedRows, subtract_equal_rows};
+use super::keyed_rows::{EncodedRows, KeyedRows, cancel_equal_rows, subtract_equal_rows};
 use super::list_order::ListOrder;
-use super::reduction::{Reduction, collect_rows, create_leaf, encode_sort_keys};
+use super::reduction::{ExtremeRecovery, Reduction, collect_rows, create_leaf};
 use crate::attempt::reuse::copy_batch;
 use crate::attempt::stage::replace_children;
 use crate::operators::sorted_percentiles::find_percentiles;
+use crate::shuffle::packing::{decode_page, encode_page};
 
 /// A top-N keeps this many more rows than twice its limit, to replace those that drop out.
 const SPARE_TOP_ROW_COUNT: usize = 64;
@@ -44,11 +48,15 @@ pub(super) struct ConsumerState {
     cutoff: Option<RecordBatch>,
 }
 
+/// The rows of a [`ConsumerState`], and a page of its cutoff.
+pub(super) type EncodedOutput = (EncodedRows, Bytes);
+
 impl Consumer {
     /// Returns `None` unless the rows that it keeps are determined by those of each key.
     pub(super) fn new(
         plan: &PlanRef,
         list_order: ListOrder,
+        extremes: ExtremeRecovery,
         functions: &TaskContext,
     ) -> Result<Option<Self>> {
         // Which states they merge depends on the other keys of a batch, and none has to.
@@ -72,9 +80,8 @@ impl Consumer {
         let top = plan.downcast_ref::<ProjectionExec>().map_or(&plan, ProjectionExec::input);
         let consumer = match top.downcast_ref::<SortExec>() {
             Some(sort) if sort.fetch().is_some() => Self::TopRows { sort: top.clone(), plan },
-            _ => {
-                Reduction::new(&plan, list_order, functions)?.map_or(Self::Rows(plan), Self::Groups)
-            }
+            _ => Reduction::new(&plan, list_order, extremes, functions)?
+                .map_or(Self::Rows(plan), Self::Groups),
         };
         let body = match &consumer {
             Self::Groups(reduction) => reduction.get_plan().children()[0],
@@ -90,7 +97,35 @@ impl Consumer {
                 && find_percentiles(body).is_some_and(|it| {
                     it.is_order_independent() && is_deterministic(it.plan.children()[0])
                 });
-        Ok((is_determined && !has_states && !body.schema().fields().is_empty()).then_some(consumer))
+        let has_columns = !consumer.get_change_plan().schema().fields().is_empty();
+        Ok((is_determined && !has_states && has_columns).then_some(consumer))
+    }
+
+    /// Returns whether [`Self::update_state`] is unlikely to fail.
+    pub(super) fn is_invertible(&self) -> bool {
+        match self {
+            Self::Rows(_) => true,
+            Self::Groups(reduction) => reduction.is_invertible(),
+            Self::TopRows { .. } => false,
+        }
+    }
+
+    /// Returns whether a row that is both added and removed has no effect, even if it never existed.
+    pub(super) fn cancels_equal_rows(&self) -> bool {
+        match self {
+            Self::Rows(_) => true,
+            Self::Groups(reduction) => reduction.cancels_equal_rows(),
+            Self::TopRows { .. } => false,
+        }
+    }
+
+    /// Returns whether the state has the stage's output by `key_columns`.
+    pub(super) fn has_keys(&self, key_columns: &[usize]) -> bool {
+        match self {
+            Self::Rows(_) => true,
+            Self::Groups(reduction) => reduction.has_keys(key_columns),
+            Self::TopRows { .. } => false,
+        }
     }
 
     /// Returns the plan whose outputs [`Self::update_state`] takes.
@@ -102,7 +137,7 @@ impl Consumer {
         }
     }
 
-    /// Returns the plan whose outputs for all keys [`Self::create_state`] takes.
+    /// Like [`Self::get_change_plan`], without the rows that a top-N would not keep.
     pub(super) fn create_initial_plan(&self) -> PlanRef {
         match self {
             Self::TopRows { sort, .. } => create_longer_sort(sort, sort.children()[0].clone()),
@@ -110,32 +145,35 @@ impl Consumer {
         }
     }
 
-    /// `key_columns` are those by which the stage's output is shuffled.
-    pub(super) async fn create_state(
+    /// Returns the state for no rows. `key_columns` are those by which the stage's output is read.
+    pub(super) fn create_state(&self, key_columns: Option<&[usize]>) -> ConsumerState {
+        let rows = match (self, key_columns) {
+            (Self::Rows(_), Some(columns)) => KeyedRows::new(columns.iter().copied()),
+            (Self::Rows(plan), None) => KeyedRows::new(0..plan.schema().fields().len()),
+            (Self::Groups(reduction), _) => reduction.create_rows(),
+            (Self::TopRows { .. }, _) => KeyedRows::default(),
+        };
+        ConsumerState { rows, cutoff: None }
+    }
+
+    /// Like [`Self::update_state`] without removed rows.
+    pub(super) async fn add_rows(
         &self,
-        batches: Vec<RecordBatch>,
-        key_columns: Option<Vec<usize>>,
+        state: &mut ConsumerState,
+        added: Vec<RecordBatch>,
+        changed: &mut Vec<KeyHash>,
         context: &Arc<TaskContext>,
-    ) -> Result<ConsumerState> {
-        let mut state = ConsumerState { rows: KeyedRows::default(), cutoff: None };
+    ) -> Result<()> {
         match self {
-            Self::Rows(plan) => {
-                let all_columns = || (0..plan.schema().fields().len()).collect();
-                state.rows = KeyedRows::new(key_columns.unwrap_or_else(all_columns));
-                state.rows.insert_rows(batches)?;
+            Self::Rows(_) => {
+                changed.extend(added.iter().flat_map(|batch| state.rows.hash_keys(batch)));
+                state.rows.insert_rows(added)
             }
-            Self::Groups(reduction) => {
-                state.rows = reduction.create_rows();
-                reduction
-                    .update_rows(&mut state.rows, batches, vec![], &mut vec![], context)
-                    .await?;
-            }
-            Self::TopRows { sort, .. } => {
-                let rows = create_longer_sort(sort, create_leaf(batches, sort.schema()));
-                state.replace_top_rows(sort, collect_rows(rows, context).await?)?;
+            Self::Groups(it) => it.add_rows(&mut state.rows, added, changed, context).await,
+            Self::TopRows { .. } => {
+                self.update_state(state, [added, Vec::new()], changed, context).await.map(drop)
             }
         }
-        Ok(state)
     }
 
     /// Adds the hashes of the changed keys to `changed`. Returns false, and leaves `state` unusable,
@@ -150,10 +188,14 @@ impl Consumer {
         if let Self::Groups(reduction) = self {
             return reduction.update_rows(&mut state.rows, added, removed, changed, context).await;
         }
+        if added.iter().chain(&removed).all(|batch| batch.num_rows() == 0) {
+            return Ok(true);
+        }
         let schema = self.get_change_plan().schema();
         let [added, removed] =
             [concat_batches(&schema, &added)?, concat_batches(&schema, &removed)?];
         let Self::TopRows { sort, .. } = self else {
+            let [added, removed] = cancel_equal_rows([&added, &removed])?;
             let hashes = state.rows.hash_keys(&removed);
             let rows = state.rows.take_rows(&hashes.iter().copied().collect())?;
             let (rows, missing_count) =
@@ -162,9 +204,16 @@ impl Consumer {
             state.rows.insert_rows(vec![rows, added])?;
             return Ok(missing_count == 0);
         };
-        let [added, removed] = [added, removed].map(|rows| state.select_top_rows(sort, rows));
+        let (added, removed) =
+            (state.select_top_rows(sort, added)?, state.select_top_rows(sort, removed)?);
+        // `create_initial_plan` may have dropped further ones.
+        if removed.num_rows() >= count_kept_rows(sort) {
+            return Ok(false);
+        } else if added.num_rows() + removed.num_rows() == 0 {
+            return Ok(true);
+        }
         let rows = concat_batches(&schema, &state.rows.list_batches()?)?;
-        let rows = create_leaf(vec![subtract_equal_rows(&rows, &removed?)?.0, added?], schema);
+        let rows = create_leaf(vec![subtract_equal_rows(&rows, &removed)?.0, added], schema);
         let rows = collect_rows(create_longer_sort(sort, rows), context).await?;
         let row_count: usize = rows.iter().map(RecordBatch::num_rows).sum();
         state.replace_top_rows(sort, rows)?;
@@ -189,6 +238,17 @@ impl Consumer {
 }
 
 impl ConsumerState {
+    pub(super) fn encode_output(&self) -> Result<EncodedOutput> {
+        Ok((self.rows.encode_pages()?, encode_page(self.cutoff.clone(), &())?))
+    }
+
+    pub(super) fn decode_output((rows, cutoff): EncodedOutput) -> Result<Self> {
+        Ok(Self {
+            rows: KeyedRows::decode_pages(rows)?,
+            cutoff: decode_page::<()>(cutoff)?.0.pop(),
+        })
+    }
+
     /// Keeps the sorted `batches`, which are an output of [`create_longer_sort`].
     fn replace_top_rows(&mut self, sort: &PlanRef, batches: Vec<RecordBatch>) -> Result<()> {
         let rows = concat_batches(&sort.schema(), &batches)?;
@@ -219,4 +279,17 @@ fn count_kept_rows(sort: &PlanRef) -> usize {
 fn create_longer_sort(sort: &PlanRef, input: PlanRef) -> PlanRef {
     let longer = SortExec::new(downcast_sort(sort).expr().clone(), input);
     Arc::new(longer.with_fetch(Some(count_kept_rows(sort))))
+}
+
+/// Returns for the rows of both `batches` bytes that have the order of `sort`.
+fn encode_sort_keys(sort: &SortExec, batches: [&RecordBatch; 2]) -> Result<[Rows; 2]> {
+    let [left, right] = batches.map(|batch| {
+        let columns = sort.expr().iter().map(|key| Ok(key.evaluate_to_sort_column(batch)?.values));
+        columns.collect::<Result<Vec<_>>>()
+    });
+    let (left, right) = (left?, right?);
+    let fields = zip(&left, sort.expr().iter())
+        .map(|(column, key)| SortField::new_with_options(column.data_type().clone(), key.options));
+    let converter = RowConverter::new(fields.collect())?;
+    Ok([converter.convert_columns(&left)?, converter.convert_columns(&right)?])
 }

@@ -9,6 +9,10 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::execution::TaskContext;
 use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::unnest::UnnestExec;
 use futures::future::BoxFuture;
 use itertools::Itertools;
 use metrics::counter;
@@ -17,8 +21,8 @@ use shoal_core::{
     InputMode, PlanChoice, QueryGraph, Stage, StageIndex, StageInput, Tasks, TestSwitch,
 };
 use shoal_planner::{
-    BucketRule, Exchange, Fragment, PlanRef, TaskDescriptor, cast_batch, compute_digest,
-    hash_fragment, separate_joined_tables, trace_scan_column,
+    BucketRule, Exchange, Fragment, JoinedInput, PlanRef, TaskDescriptor, cast_batch,
+    compute_digest, hash_fragment, list_joined_inputs, separate_joined_tables, trace_scan_column,
 };
 use shoal_scan::{
     ReadCounter, TableScanExec, declare_ranges, narrow_struct_columns, remove_pruning_columns,
@@ -28,12 +32,15 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::consumer::{Consumer, ConsumerState};
 use super::create_fallback_error;
+use super::hash_index::KeyHash;
 use super::jobs::JobRunner;
+use super::joined_inputs::FollowedInput;
 use super::joined_tables::JoinedTables;
 use super::keyed_rows::{KeyHashes, KeyedRows};
 use super::list_order::ListOrder;
+use super::moving_bounds::MovingBounds;
 use super::outputs::{InlinedShuffle, KeyedOutput, StageOutputs, list_probe_path};
-use super::reduction::Reduction;
+use super::reduction::ExtremeRecovery;
 use super::scan_stage::{ScanStage, ScanState};
 use crate::attempt::assign_splits;
 use crate::attempt::stage::{LeafScope, list_leaves};
@@ -52,7 +59,8 @@ const MIN_INPUT_BYTES_PER_CHANGED_BYTE: usize = 3;
 #[derive(Default)]
 pub(super) struct GraphState {
     scans: Vec<(StageIndex, u128, ScanState)>,
-    consumers: FxHashMap<(StageIndex, u128), ConsumerState>,
+    /// Each has the values of its [`MovingBounds`].
+    consumers: FxHashMap<(StageIndex, u128), (ConsumerState, Vec<i64>)>,
     /// The rows of the scans whose state the run has found, and of the others.
     row_counts: [u64; 2],
 }
@@ -84,7 +92,7 @@ impl GraphState {
 
     pub(super) fn get_memory_bytes(&self) -> usize {
         self.scans.iter().map(|(.., state)| state.get_memory_bytes()).sum::<usize>()
-            + self.consumers.values().map(|state| state.rows.get_memory_bytes()).sum::<usize>()
+            + self.consumers.values().map(|(state, _)| state.rows.get_memory_bytes()).sum::<usize>()
     }
 }
 
@@ -104,8 +112,10 @@ struct DecodedStage {
     bucket_rule: BucketRule,
     list_order: ListOrder,
     plan: PlanRef,
-    /// The columns whose hash assigns the output to several buckets, if there are such.
+    /// The columns by which the output is shuffled, or by which a join reads its broadcast.
     key_columns: Option<Vec<usize>>,
+    /// Whether the output has several buckets.
+    is_shuffled: bool,
     tasks: Vec<TaskDescriptor>,
     shuffle: Option<InlinedShuffle>,
 }
@@ -113,6 +123,42 @@ struct DecodedStage {
 enum Output {
     Rows(Vec<RecordBatch>),
     Keyed(KeyedOutput),
+}
+
+impl DecodedStage {
+    fn create_output(
+        &self,
+        state_key: u128,
+        parts: Vec<KeyedRows>,
+        changes: Option<(Vec<KeyedRows>, Vec<KeyHash>)>,
+    ) -> KeyedOutput {
+        let column_count = self.plan.schema().fields().len();
+        KeyedOutput { state_key, column_count, is_shuffled: self.is_shuffled, parts, changes }
+    }
+
+    /// Keeps `output` by its keys, if the stage's readers have the same.
+    fn wrap_output(&self, consumer: &Consumer, output: KeyedOutput) -> Result<Output> {
+        Ok(match self.key_columns.as_ref().is_some_and(|keys| consumer.has_keys(keys)) {
+            true => Output::Keyed(output),
+            false => Output::Rows(output.list_batches()?),
+        })
+    }
+}
+
+/// Returns whether `stage` is a scan that is not reduced.
+fn can_inline(stage: &Stage) -> bool {
+    matches!(stage.tasks, Tasks::Scan(_)) && !stage.is_reducing
+}
+
+/// Returns whether the output of `operator` for each row of its last input is independent of the others.
+fn is_row_operator(operator: &PlanRef) -> bool {
+    operator.is::<TableScanExec>()
+        || operator.is::<FilterExec>()
+        || operator.is::<ProjectionExec>()
+        || operator.is::<UnnestExec>()
+        || operator.is::<HashJoinExec>()
+        || operator.is::<NestedLoopJoinExec>()
+        || operator.is::<CrossJoinExec>()
 }
 
 impl GraphRun {
@@ -136,9 +182,7 @@ impl GraphRun {
             let (PlanChoice::Measure(root) | PlanChoice::Result(root)) = choice;
             for (is_in_plan, index) in graph.mark_plan_stages(root).into_iter().zip(0..) {
                 // A scan that is not reduced waits for its consumer, which may inline it.
-                let Stage { tasks, inputs, is_reducing, .. } = &graph.stages[index as usize];
-                let is_deferred =
-                    matches!(tasks, Tasks::Scan(_)) && inputs.is_empty() && !is_reducing;
+                let is_deferred = can_inline(&graph.stages[index as usize]);
                 if is_in_plan && !self.outputs.has_output(index) && (index == root || !is_deferred)
                 {
                     self.run_stage(&graph, index).await?;
@@ -168,7 +212,7 @@ impl GraphRun {
             }
             Tasks::Buckets(_) => Vec::new(),
         };
-        let is_hashed = bucket_rule == BucketRule::Hash && bucket_count > 1 && !keys.is_empty();
+        let is_hashed = bucket_rule == BucketRule::Hash && !keys.is_empty();
         let has_indexed_rows = tasks.iter().any(|task| task.reuse.rows.is_some());
         let key_columns = keys.iter().map(|key| key.downcast_ref().map(Column::index));
         let key_columns =
@@ -180,22 +224,25 @@ impl GraphRun {
             bucket_rule,
             list_order,
             key_columns,
+            is_shuffled: bucket_count > 1,
             tasks,
             shuffle: None,
         })
     }
 
-    /// Returns `consumer` with the scan of its only input in place of their shuffle, if that shuffle is
+    /// Returns `consumer` with the scan of its only shuffled input in place of their shuffle, if that shuffle is
     /// by an integer column of the scan.
     fn inline_input(
         &self,
         graph: &QueryGraph,
         consumer: &DecodedStage,
     ) -> Result<Option<DecodedStage>> {
-        let [StageInput { stage, mode: InputMode::Partitioned }] = consumer.inputs[..] else {
+        let (shuffled, mut inputs): (Vec<_>, Vec<_>) =
+            consumer.inputs.iter().partition(|it| it.mode == InputMode::Partitioned);
+        let [input @ StageInput { stage, .. }] = shuffled[..] else {
             return Ok(None);
         };
-        if self.outputs.has_output(stage)
+        if !can_inline(&graph.stages[stage as usize])
             || list_leaves(&consumer.plan, LeafScope::Attempt).len() != 1
             || list_probe_path(&consumer.plan).pop().and_then(Exchange::from_plan).is_none()
         {
@@ -208,24 +255,31 @@ impl GraphRun {
                 scan.get_spec().schema.field(key_index).data_type().is_signed_integer();
             (is_integer && scan.get_splits().is_empty()).then_some((key_index, column_index))
         };
-        let Some((key_index, output_key_index)) =
-            producer.key_columns.iter().flatten().find_map(find_key)
+        let Some((key_index, output_key_index)) = producer
+            .key_columns
+            .iter()
+            .flatten()
+            .find_map(find_key)
+            .filter(|_| producer.is_shuffled)
         else {
             return Ok(None);
         };
         let replace_exchange = |operator: PlanRef| {
-            Ok(match Exchange::from_plan(&operator) {
+            Ok(match Exchange::from_plan(&operator).filter(|it| it.get_input() == input) {
                 Some(_) => Transformed::yes(Arc::clone(&producer.plan)),
                 None => Transformed::no(operator),
             })
         };
+        inputs.extend(&producer.inputs);
         Ok(Some(DecodedStage {
             index: consumer.index,
+            inputs,
+            is_shuffled: consumer.is_shuffled,
             plan: Arc::clone(&consumer.plan).transform_up(replace_exchange).data()?,
             list_order: consumer.list_order,
             key_columns: consumer.key_columns.clone(),
             shuffle: Some(InlinedShuffle {
-                input: consumer.inputs[0],
+                input,
                 key_index,
                 output_key_index,
                 producer_depth: list_probe_path(&producer.plan).len(),
@@ -237,15 +291,14 @@ impl GraphRun {
     async fn run_stage(&mut self, graph: &QueryGraph, index: StageIndex) -> Result<()> {
         let stage = self.decode_stage(graph, index)?;
         let mut output = match self.inline_input(graph, &stage)? {
-            Some(inlined) => self.update_scan(&inlined).await?,
+            Some(inlined) => {
+                self.run_inputs(graph, &inlined).await?;
+                self.update_scan(&inlined).await?
+            }
             None => None,
         };
         if output.is_none() {
-            for input in &stage.inputs {
-                if !self.outputs.has_output(input.stage) {
-                    self.run_stage_boxed(graph, input.stage).await?;
-                }
-            }
+            self.run_inputs(graph, &stage).await?;
             output = match graph.stages[index as usize].tasks {
                 Tasks::Scan(_) => self.update_scan(&stage).await?,
                 Tasks::Buckets(_) => self.update_consumer(&stage).await?,
@@ -276,12 +329,20 @@ impl GraphRun {
         self.outputs.insert_rows(index, batches)
     }
 
-    fn run_stage_boxed<'a>(
+    /// Runs the deferred inputs of `stage`.
+    fn run_inputs<'a>(
         &'a mut self,
         graph: &'a QueryGraph,
-        index: StageIndex,
+        stage: &'a DecodedStage,
     ) -> BoxFuture<'a, Result<()>> {
-        Box::pin(self.run_stage(graph, index))
+        Box::pin(async move {
+            for input in &stage.inputs {
+                if !self.outputs.has_output(input.stage) {
+                    self.run_stage(graph, input.stage).await?;
+                }
+            }
+            Ok(())
+        })
     }
 
     /// Returns the output of a stage that reads splits from its updated state, unless it can have none.
@@ -291,36 +352,52 @@ impl GraphRun {
             return Ok(None);
         }
         let (plan, reader) = separate_row_sets(Arc::clone(&stage.plan))?;
-        let scan = list_leaves(&plan, LeafScope::Attempt).remove(0);
-        let (plan, tables) =
-            match list_probe_path(&plan).pop().is_some_and(|leaf| Arc::ptr_eq(leaf, &scan)) {
-                true => separate_joined_tables(&plan)?,
-                false => (plan, Vec::new()),
-            };
-        let reduction = Reduction::new(&plan, stage.list_order, &self.jobs.executor.context)?;
-        let Some((reduction, state_key)) = reduction.zip(self.derive_state_key(stage, &plan)?)
-        else {
+        let leaf = list_leaves(&plan, LeafScope::Attempt).remove(0);
+        if !list_probe_path(&plan).pop().is_some_and(|it| Arc::ptr_eq(it, &leaf)) {
             return Ok(None);
+        }
+        let scan: &TableScanExec = leaf.downcast_ref().expect("the leaf is still a scan");
+        let (plan, tables) = separate_joined_tables(&plan)?;
+        let identify_scan = |leaf: &PlanRef| match leaf.downcast_ref::<TableScanExec>()? {
+            other if Arc::ptr_eq(other.get_spec(), scan.get_spec()) => Some(None),
+            other => tables.iter().position(|table| table.has_scan(other)).map(Some),
         };
+        let (inputs, bounds) =
+            (list_joined_inputs(&plan, scan), MovingBounds::new(&plan, &identify_scan)?);
+        let consumer = self.create_scan_consumer(stage, &plan)?;
+        let state_key = self.derive_state_key(stage, &bounds.remove_values(&plan)?, &inputs)?;
+        let Some((consumer, state_key)) = consumer.zip(state_key) else { return Ok(None) };
         // Two stages may differ only in their time ranges, and a plan may gain or lose a stage.
         let candidates = self.earlier.scans.iter().enumerate().filter(|(_, it)| it.1 == state_key);
         let position = candidates.min_by_key(|(_, it)| it.0 != stage.index).map(|it| it.0);
         let earlier = position.map(|position| self.earlier.scans.remove(position));
-        let splits = stage.tasks.iter().flat_map(|task| &task.splits);
-        let row_count = &mut self.state.row_counts[usize::from(earlier.is_none())];
-        *row_count = splits.map(|split| split.row_count).fold(*row_count, u64::saturating_add);
+        let has_state = earlier.is_some();
         let earlier_parts =
-            earlier.as_ref().filter(|it| it.0 == stage.index).map(|it| it.2.list_outputs());
+            earlier.as_ref().filter(|it| it.0 == stage.index).map(|it| it.2.copy_parts());
+        let earlier_consumer = match earlier.as_ref().filter(|it| it.2.bounds != bounds.values) {
+            Some((.., state)) => {
+                let consumer = self
+                    .create_scan_consumer(stage, &bounds.replace_values(&plan, &state.bounds)?)?;
+                Some(consumer.ok_or_else(|| create_fallback_error("the earlier plan differs"))?)
+            }
+            None => None,
+        };
 
+        let inputs = inputs.into_iter().map(|input| FollowedInput::new(input, &self.outputs));
+        let inputs: Vec<_> = inputs.try_collect()?;
         let run = ScanStage {
             outputs: &self.outputs,
-            reduction: &reduction,
-            scan: scan.downcast_ref().expect("the leaf is still a scan"),
+            consumer: &consumer,
+            earlier_consumer: earlier_consumer.as_ref().unwrap_or(&consumer),
+            bounds: &bounds,
+            key_columns: stage.key_columns.as_deref(),
+            scan,
             reader: &reader,
             shuffle: stage.shuffle,
             is_first_run: self.is_first_run,
             joins: JoinedTables {
                 tables: &tables,
+                inputs: &inputs,
                 scan_context: &self.jobs.executor.scan,
                 context: &self.context,
                 jobs: &self.jobs,
@@ -331,27 +408,62 @@ impl GraphRun {
         let state = run
             .update_state(earlier.map(|it| it.2).unwrap_or_default(), splits, &mut changed)
             .await?;
-        let column_count = plan.schema().fields().len();
-        let mut output =
-            KeyedOutput { state_key, column_count, parts: state.list_outputs(), changes: None };
-        let output = if output.parts.iter().all(KeyedRows::is_empty) {
-            output.parts = vec![reduction.create_rows()];
-            output.parts[0].insert_rows(run.reduce_no_rows(&state).await?)?;
-            Output::Rows(output.list_batches()?)
-        } else if stage.key_columns.as_ref().is_some_and(|keys| reduction.has_keys(keys)) {
-            Output::Keyed(KeyedOutput { changes: earlier_parts.map(|it| (it, changed)), ..output })
-        } else {
-            Output::Rows(output.list_batches()?)
+        let splits = stage.tasks.iter().flat_map(|task| &task.splits);
+        let row_count = splits.map(|split| split.row_count).fold(0, u64::saturating_add);
+        // A partition of an output that is not invertible is small, and is expected to be discarded.
+        let is_discarded =
+            state.has_discarded && (consumer.is_invertible() || stage.shuffle.is_some());
+        let total = &mut self.state.row_counts[usize::from(!has_state || is_discarded)];
+        *total = total.saturating_add(row_count);
+        let changes = earlier_parts.map(|parts| (parts, changed));
+        let mut output = stage.create_output(state_key, state.copy_parts(), changes);
+        let output = match &consumer {
+            Consumer::TopRows { .. } => {
+                let mut rows = Vec::new();
+                for part in state.list_outputs() {
+                    rows.extend(
+                        consumer.read_top_rows(part, &self.context).await?.into_iter().flatten(),
+                    );
+                }
+                Output::Rows(rows)
+            }
+            Consumer::Groups(reduction) if output.parts.iter().all(KeyedRows::is_empty) => {
+                output.parts = vec![reduction.create_rows()];
+                output.parts[0].insert_rows(run.reduce_no_rows(&state).await?)?;
+                Output::Rows(output.list_batches()?)
+            }
+            _ => stage.wrap_output(&consumer, output)?,
         };
         self.state.scans.push((stage.index, state_key, state));
         Ok(Some(output))
     }
 
+    /// Returns `None` unless the output of `plan` for some rows, or for some keys of an inlined shuffle,
+    /// is independent of the others.
+    fn create_scan_consumer(
+        &self,
+        stage: &DecodedStage,
+        plan: &PlanRef,
+    ) -> Result<Option<Consumer>> {
+        // An inlined shuffle has one partition, which is too large to compute again.
+        let extremes =
+            stage.shuffle.map_or(ExtremeRecovery::Recompute, |_| ExtremeRecovery::Ranking);
+        let consumer =
+            Consumer::new(plan, stage.list_order, extremes, &self.jobs.executor.context)?;
+        Ok(consumer.filter(|consumer| match consumer {
+            Consumer::Rows(plan) => {
+                stage.shuffle.is_some() || list_probe_path(plan).into_iter().all(is_row_operator)
+            }
+            Consumer::Groups(_) | Consumer::TopRows { .. } => true,
+        }))
+    }
+
     /// The same for a stage that reads buckets.
     async fn update_consumer(&mut self, stage: &DecodedStage) -> Result<Option<Output>> {
         let inputs = stage.inputs.iter().filter(|it| it.mode == InputMode::Partitioned);
-        let Some(inputs): Option<Vec<_>> =
-            inputs.map(|it| self.outputs.get_keyed_output(it.stage)).collect()
+        let Some(inputs): Option<Vec<_>> = inputs
+            .map(|it| self.outputs.get_keyed_output(it.stage).filter(|it| it.is_shuffled))
+            .collect()
         else {
             return Ok(None);
         };
@@ -361,31 +473,49 @@ impl GraphRun {
         if inputs.is_empty() || input_bytes < MIN_KEYED_INPUT_BYTES && !is_forced {
             return Ok(None);
         }
-        let Some(consumer) =
-            Consumer::new(&stage.plan, stage.list_order, &self.jobs.executor.context)?
+        let Some(consumer) = Consumer::new(
+            &stage.plan,
+            stage.list_order,
+            ExtremeRecovery::Recompute,
+            &self.jobs.executor.context,
+        )?
         else {
             return Ok(None);
         };
-        let Some(state_key) = self.derive_state_key(stage, &consumer.create_initial_plan())? else {
+        let identify_input = |leaf: &PlanRef| {
+            let input = Exchange::from_plan(leaf)?.get_input();
+            (input.mode == InputMode::Partitioned).then_some(input.stage)
+        };
+        let plan = consumer.get_change_plan();
+        let bounds = MovingBounds::new(plan, &identify_input)?;
+        let generic_plan = bounds.remove_values(&consumer.create_initial_plan())?;
+        let Some(state_key) = self.derive_state_key(stage, &generic_plan, &[])? else {
             return Ok(None);
         };
-        let state_key = xxh3_128(format!("{state_key} {:?}", stage.key_columns).as_bytes());
 
         let (mut updated, mut changes) = (None, None);
         let changed: Option<Vec<_>> =
             inputs.iter().map(|it| Some(&it.changes.as_ref()?.1)).collect();
         if let Some(changed) = changed {
-            let is_changed = changed.iter().any(|hashes| !hashes.is_empty());
-            let hashes: KeyHashes = changed.into_iter().flatten().copied().collect();
+            let earlier = self.earlier.consumers.remove(&(stage.index, state_key));
+            let mut hashes = changed.into_iter().flatten().copied().collect_vec();
+            let times = earlier.iter().flat_map(|(_, values)| bounds.list_changes(values));
+            for ((input, column_index), range) in times {
+                for part in self.outputs.get_keyed_output(input).iter().flat_map(|it| &it.parts) {
+                    hashes.extend(part.hash_rows_in_range(column_index, &range)?);
+                }
+            }
+            let (is_changed, hashes) = (!hashes.is_empty(), KeyHashes::from_iter(hashes));
             let parts = inputs.iter().flat_map(|it| &it.parts);
             let changed_bytes =
                 parts.map(|it| it.measure_selected_rows(&hashes)).sum::<Result<usize>>()?;
             if changed_bytes * MIN_INPUT_BYTES_PER_CHANGED_BYTE > input_bytes && !is_forced {
                 return Ok(None);
-            } else if let Some(mut state) = self.earlier.consumers.remove(&(stage.index, state_key))
-            {
-                let (plan, mut rows) = (consumer.get_change_plan(), [Vec::new(), Vec::new()]);
+            } else if let Some((mut state, values)) = earlier {
+                let (earlier_plan, mut rows) =
+                    (bounds.replace_values(plan, &values)?, [Vec::new(), Vec::new()]);
                 for (rows, is_later) in rows.iter_mut().zip([true, false]).filter(|_| is_changed) {
+                    let plan = if is_later { plan } else { &earlier_plan };
                     let leaves = self.outputs.load_keyed_leaves(plan, |input| {
                         let earlier = input.changes.as_ref().filter(|_| !is_later).map(|it| &it.0);
                         input.select_rows(earlier.unwrap_or(&input.parts), &hashes)
@@ -403,38 +533,41 @@ impl GraphRun {
             Some(state) => state,
             None => {
                 let rows = self.outputs.run_keyed_plan(&consumer.create_initial_plan()).await?;
-                consumer.create_state(rows, stage.key_columns.clone(), &self.context).await?
+                let mut state = consumer.create_state(stage.key_columns.as_deref());
+                consumer.add_rows(&mut state, rows, &mut Vec::new(), &self.context).await?;
+                state
             }
         };
 
-        let (column_count, parts) = (stage.plan.schema().fields().len(), vec![state.rows.clone()]);
-        let output = KeyedOutput { state_key, column_count, parts, changes };
-        let is_keyed = stage.key_columns.as_ref().is_some_and(|keys| match &consumer {
-            Consumer::Groups(reduction) => reduction.has_keys(keys),
-            Consumer::Rows(_) | Consumer::TopRows { .. } => true,
-        });
+        let output = stage.create_output(state_key, vec![state.rows.clone()], changes);
         let output = match consumer.read_top_rows(&state, &self.context).await? {
             Some(rows) => Output::Rows(rows),
             // An aggregate may emit totals for no rows.
             None if state.rows.is_empty() && matches!(consumer, Consumer::Groups(_)) => {
                 return Ok(None);
             }
-            None if is_keyed => Output::Keyed(output),
-            None => Output::Rows(output.list_batches()?),
+            None => stage.wrap_output(&consumer, output)?,
         };
-        self.state.consumers.insert((stage.index, state_key), state);
+        self.state.consumers.insert((stage.index, state_key), (state, bounds.values));
         Ok(Some(output))
     }
 
-    /// Hashes `plan` with its remaining files, the rows of its broadcast inputs, and the state keys of
-    /// its other inputs.
-    fn derive_state_key(&self, stage: &DecodedStage, plan: &PlanRef) -> Result<Option<u128>> {
+    /// Hashes `plan` with its remaining files, the rows of its broadcast inputs other than `followed`, and
+    /// the state keys of its other inputs.
+    fn derive_state_key(
+        &self,
+        stage: &DecodedStage,
+        plan: &PlanRef,
+        followed: &[JoinedInput],
+    ) -> Result<Option<u128>> {
         let Some(plan_hash) = hash_fragment(&remove_pruning_columns(Arc::clone(plan))?)? else {
             return Ok(None);
         };
-        let mut hashes =
-            vec![plan_hash, stage.shuffle.map_or(u128::MAX, |it| it.key_index as u128)];
-        for input in &stage.inputs {
+        let keys = format!("{:?}", (stage.shuffle.map(|it| it.key_index), &stage.key_columns));
+        let mut hashes = vec![plan_hash, xxh3_128(keys.as_bytes())];
+        for input in
+            stage.inputs.iter().filter(|it| followed.iter().all(|other| other.stage != it.stage))
+        {
             let keyed = self.outputs.get_keyed_output(input.stage);
             if let Some(output) = keyed.filter(|_| input.mode == InputMode::Partitioned) {
                 hashes.push(output.state_key);

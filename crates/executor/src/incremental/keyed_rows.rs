@@ -1,10 +1,12 @@
 //! Rows that are found by the hash of their key, and changed in time proportional to the change.
 
+use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, RecordBatch};
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::{concat_batches, filter_record_batch};
+use arrow::compute::{cast, concat_batches, filter_record_batch};
+use arrow::datatypes::{DataType, Int64Type};
 use arrow::row::{RowConverter, Rows, SortField};
 use bytes::Bytes;
 use datafusion::common::Result;
@@ -56,6 +58,18 @@ impl FromIterator<KeyHash> for KeyHashes {
 impl KeyedRows {
     pub(super) fn new(key_columns: impl IntoIterator<Item = usize>) -> Self {
         Self { key_columns: key_columns.into_iter().collect(), runs: Vec::new() }
+    }
+
+    pub(super) fn get_key_columns(&self) -> &[usize] {
+        &self.key_columns
+    }
+
+    /// Returns whether one is a clone of the other, and neither has changed since.
+    pub(super) fn is_copy_of(&self, other: &Self) -> bool {
+        let is_shared = |(run, other): (&Run, &Run)| {
+            Arc::ptr_eq(&run.index, &other.index) && run.is_live.ptr_eq(&other.is_live)
+        };
+        self.runs.len() == other.runs.len() && self.runs.iter().zip(&other.runs).all(is_shared)
     }
 
     /// Returns the hash of each row of `batch`. Rows that a shuffle keeps together have the same one.
@@ -128,7 +142,26 @@ impl KeyedRows {
         self.runs.iter().map(select_rows).filter_ok(|rows| rows.get_row_count() > 0).collect()
     }
 
-    /// Returns the estimated size of those rows, as [`Self::measure_rows`] does.
+    /// Returns the hashes of at least the rows whose timestamp at `column_index` is in `range`.
+    pub(super) fn hash_rows_in_range(
+        &self,
+        column_index: usize,
+        range: &RangeInclusive<i64>,
+    ) -> Result<Vec<KeyHash>> {
+        let hash_run = |run: &Run| {
+            let times = cast(&run.rows.get_columns()[column_index].to_array()?, &DataType::Int64)?;
+            let indices = times
+                .as_primitive::<Int64Type>()
+                .values()
+                .iter()
+                .positions(|it| range.contains(it));
+            let indices = Vec::from_iter(indices.map(|row| row as u32));
+            Ok(self.hash_keys(&run.rows.take_rows(&indices.into())?.to_batch()?))
+        };
+        self.runs.iter().map(hash_run).flatten_ok().collect()
+    }
+
+    /// Returns the estimated size of the rows that have `hashes`, as [`Self::measure_rows`] does.
     pub(super) fn measure_selected_rows(&self, hashes: &KeyHashes) -> Result<usize> {
         let measure_run = |run: &Run| {
             let row_count = run.find_rows(&self.key_columns, hashes)?.len();
@@ -260,6 +293,14 @@ pub(super) fn encode_rows<const N: usize>(
         RowConverter::new(fields.map(|it| SortField::new(it.data_type().clone())).collect())?;
     let rows = batches.iter().map(|it| converter.convert_columns(&it.columns()[..column_count]));
     Ok(rows.collect::<Result<Vec<_>, _>>()?.try_into().expect("each batch has its rows"))
+}
+
+/// Returns both batches without the rows that they have in common, as multisets.
+pub(super) fn cancel_equal_rows([left, right]: [&RecordBatch; 2]) -> Result<[RecordBatch; 2]> {
+    if left.num_rows() == 0 || right.num_rows() == 0 {
+        return Ok([left.clone(), right.clone()]);
+    }
+    Ok([subtract_equal_rows(left, right)?.0, subtract_equal_rows(right, left)?.0])
 }
 
 /// Returns the multiset difference of two batches, and how many of `removed` are not in `rows`.

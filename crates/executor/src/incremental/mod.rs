@@ -2,10 +2,10 @@
 //!
 //! 1. `recurrence` recognises the runs of one query, and decides whether to keep state for it.
 //! 2. `graph` runs all stages of a run in this process, without tasks or shuffles. `jobs` decides when.
-//! 3. `scan_stage` keeps the output of a stage that reduces a scan, with the `row_sets` that it includes
-//!    of that scan and of its `joined_tables`. `reduction` adds the output of new rows to it, and
-//!    subtracts that of removed ones.
-//! 4. `consumer` does the same after a shuffle, for the keys whose rows have changed.
+//! 3. `scan_stage` keeps the output of a stage that reads a scan, with the `row_sets` that it includes
+//!    of that scan and of its `joined_tables`. It also follows its `joined_inputs` and `moving_bounds`.
+//! 4. `consumer` adds the output of new rows to that of a stage, and subtracts that of removed ones: for
+//!    an aggregate, through `reduction` and `extremes`. After a shuffle, it does so for the changed keys.
 //! 5. `states` holds what the runs leave, and replicates it.
 //!
 //! The driver makes the answer a constant of its graph, so no graph refers to this state. After any
@@ -13,13 +13,17 @@
 
 mod catch_ups;
 mod consumer;
+mod extremes;
 mod file_sets;
 mod graph;
 mod hash_index;
 mod jobs;
+mod joined_inputs;
 mod joined_tables;
 mod keyed_rows;
 mod list_order;
+mod moving_bounds;
+mod neighbors;
 mod outputs;
 mod prefetch;
 mod recurrence;

@@ -15,17 +15,18 @@ use shoal_core::{InputMode, StageIndex, StageInput, TestSwitch};
 use shoal_planner::{
     Exchange, OperatorExec, PlanRef, RowSource, measure_batch, specialize_operators,
 };
-use shoal_scan::TableScanExec;
+use shoal_scan::{Split, TableScanExec};
 use shoal_vector::{Vector, VectorBatch};
 
 use super::hash_index::{KeyHash, get_bucket};
 use super::keyed_rows::{KeyHashes, KeyedRows, hash_columns};
 use super::reduction::collect_rows;
-use super::row_sets::count_masked_rows;
 use crate::attempt::stage::{LeafScope, Template, list_leaves};
 use crate::memory::create_reservation;
 use crate::operators::fused_rows::RowAttempt;
 use crate::operators::pacing::BatchSizes;
+use crate::pool::yielding::yield_between_batches;
+use futures::{StreamExt, stream};
 
 /// The operators on vectors take this many rows at once, mostly within the CPU's caches.
 const BUCKET_ROW_COUNT: usize = 256 << 10;
@@ -52,12 +53,42 @@ pub(super) struct InlinedShuffle {
     pub(super) producer_depth: usize,
 }
 
-/// The output of a stage whose state has its rows by the keys of its shuffle.
+impl InlinedShuffle {
+    /// Returns the operators of `plan` from its root down to the shuffle.
+    pub(super) fn list_consumers<'a>(&self, plan: &'a PlanRef) -> Vec<&'a PlanRef> {
+        let mut path = list_probe_path(plan);
+        path.truncate(path.len() - self.producer_depth);
+        path
+    }
+
+    fn find_producer<'a>(&self, plan: &'a PlanRef) -> &'a PlanRef {
+        let path = list_probe_path(plan);
+        path[path.len() - self.producer_depth]
+    }
+}
+
+/// The rows of an [`InlinedShuffle`].
+pub(super) struct ShuffledRows {
+    pub(super) parts: Vec<VectorBatch>,
+    reservation: MemoryReservation,
+}
+
+impl ShuffledRows {
+    fn add_part(&mut self, rows: VectorBatch) -> Result<()> {
+        self.reservation.try_grow(rows.get_memory_bytes())?;
+        self.parts.push(rows);
+        Ok(())
+    }
+}
+
+/// The output of a stage whose state has its rows by the keys of its shuffle or its join.
 pub(super) struct KeyedOutput {
     /// The key of that state.
     pub(super) state_key: u128,
     /// The output is this prefix of the stored columns.
     pub(super) column_count: usize,
+    /// Whether its readers need together only the rows of one key. A broadcast also has a key.
+    pub(super) is_shuffled: bool,
     pub(super) parts: Vec<KeyedRows>,
     /// The parts of the last run, and the hashes of all keys whose rows differ in them.
     pub(super) changes: Option<(Vec<KeyedRows>, Vec<KeyHash>)>,
@@ -129,7 +160,7 @@ impl StageOutputs {
         Ok(Arc::clone(&self.rows.lock()[&stage]))
     }
 
-    /// Gives each exchange among `leaves` all rows of its stage.
+    /// Gives each exchange among `leaves` that has none all rows of its stage.
     pub(super) fn load_leaves(&self, leaves: Vec<PlanRef>) -> Result<Vec<PlanRef>> {
         replace_exchanges(&leaves, |input| {
             // The operators above a shuffle are faster on codes.
@@ -181,27 +212,48 @@ impl StageOutputs {
         Ok(batches)
     }
 
-    /// Like [`Self::run_plan`], for a plan that has `shuffle` inlined. It materialises the rows at that
-    /// point as vectors, on which the operators above are several times faster.
-    pub(super) async fn run_shuffled_plan(
+    /// Returns the rows at the point of `plan` where it has `shuffle` inlined, for the masked `splits`.
+    /// They are vectors, on which the operators above are several times faster.
+    pub(super) async fn run_producer(
         &self,
         plan: &PlanRef,
-        scan: PlanRef,
+        splits: Vec<Split>,
+        shuffle: InlinedShuffle,
+    ) -> Result<ShuffledRows> {
+        let mut rows =
+            ShuffledRows { parts: Vec::new(), reservation: self.reservation.new_empty() };
+        if splits.is_empty() {
+            return Ok(rows);
+        }
+        let pipeline = self.create_pipeline(
+            shuffle.find_producer(plan),
+            vec![assign_probe_splits(plan, splits)],
+        )?;
+        if let Some(attempt) = OperatorExec::<RowAttempt>::find_operator(&pipeline)
+            && attempt.write_vectors(&self.context, |part| rows.add_part(part)).await?
+        {
+            return Ok(rows);
+        }
+        rows = ShuffledRows { parts: Vec::new(), reservation: self.reservation.new_empty() };
+        for batch in collect_rows(pipeline, &self.context).await? {
+            rows.add_part(encode_batch(&batch)?)?;
+        }
+        Ok(rows)
+    }
+
+    /// Returns the output of `plan` for the `parts` that [`Self::run_producer`] has returned.
+    pub(super) async fn run_consumer(
+        &self,
+        plan: &PlanRef,
+        parts: Vec<VectorBatch>,
         shuffle: InlinedShuffle,
     ) -> Result<Vec<RecordBatch>> {
-        let path = list_probe_path(plan);
-        let producer = path[path.len() - shuffle.producer_depth];
-        let pipeline = self.create_pipeline(producer, vec![Arc::clone(&scan)])?;
-        let splits = scan.downcast_ref().map_or(&[][..], TableScanExec::get_splits);
-        let mut buckets = vec![Vec::new(); count_buckets(count_masked_rows(splits) as usize)];
-        let reservation = self.reservation.new_empty();
-        let add_part = |rows: VectorBatch| {
-            reservation.try_grow(rows.get_memory_bytes())?;
-            distribute_rows(rows, shuffle.output_key_index, &mut buckets)
-        };
-        match OperatorExec::<RowAttempt>::find_operator(&pipeline) {
-            Some(attempt) if attempt.write_vectors(&self.context, add_part).await? => {}
-            _ => return self.run_plan(plan, vec![scan]).await,
+        let producer = shuffle.find_producer(plan);
+        let mut buckets =
+            vec![Vec::new(); count_buckets(parts.iter().map(VectorBatch::get_row_count).sum())];
+        let mut parts = yield_between_batches(stream::iter(parts).boxed());
+        while let Some(rows) = parts.next().await {
+            distribute_rows(rows, shuffle.output_key_index, &mut buckets)?;
         }
         let create_leaf = |rows| Exchange::create_leaf(shuffle.input, producer.schema(), rows);
         let replace_producer = |operator: PlanRef| {
@@ -232,7 +284,8 @@ fn replace_exchanges(
     leaves: &[PlanRef],
     load_rows: impl Fn(StageInput) -> Result<RowSource>,
 ) -> Result<Vec<PlanRef>> {
-    let replace_leaf = |leaf: &PlanRef| match Exchange::from_plan(leaf).map(Exchange::get_input) {
+    let find_input = |leaf| Exchange::from_plan(leaf).filter(|it| it.get_vectors().is_none());
+    let replace_leaf = |leaf| match find_input(leaf).map(Exchange::get_input) {
         Some(input) => Ok(Exchange::create_leaf(input, leaf.schema(), Some(load_rows(input)?))),
         None => Ok(Arc::clone(leaf)),
     };
@@ -268,6 +321,12 @@ fn distribute_rows(
 /// Returns the operators from the root of `plan` to its last leaf.
 pub(super) fn list_probe_path(plan: &PlanRef) -> Vec<&PlanRef> {
     std::iter::successors(Some(plan), |operator| operator.children().pop()).collect()
+}
+
+/// Returns the scan that is the last leaf of `plan`, with `splits`.
+pub(super) fn assign_probe_splits(plan: &PlanRef, splits: Vec<Split>) -> PlanRef {
+    let scan = list_probe_path(plan).pop().and_then(|leaf| leaf.downcast_ref::<TableScanExec>());
+    Arc::new(scan.expect("a stage with a scan's state probes that scan").with_splits(splits))
 }
 
 fn encode_batch(rows: &RecordBatch) -> Result<VectorBatch> {

@@ -1,4 +1,4 @@
-//! Adds to and subtracts from the output of a partial aggregate or a top-N sort.
+//! Adds to and subtracts from the output of a partial aggregate.
 
 use std::iter::zip;
 use std::sync::Arc;
@@ -11,20 +11,20 @@ use arrow::buffer::{BooleanBuffer, OffsetBuffer};
 use arrow::compute::kernels::cmp::{distinct, not_distinct};
 use arrow::compute::{cast, concat_batches, filter, filter_record_batch, not, nullif, take};
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Int64Type, SchemaRef, ToByteSlice};
-use arrow::row::{RowConverter, Rows, SortField};
 use datafusion::common::Result;
 use datafusion::execution::{FunctionRegistry, TaskContext};
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
-use datafusion::physical_expr::expressions::{CastExpr, lit};
+use datafusion::physical_expr::expressions::{CastExpr, Column, lit};
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
-use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
-use shoal_functions::float_aggregates::FloatSum;
+use shoal_functions::decimals::find_decimal_subtraction;
+use shoal_functions::float_aggregates::{FloatSum, StateSubtraction, find_moment_subtraction};
 use shoal_planner::{OperatorExec, PlanRef, RowSource, cast_batch, is_deterministic};
 
 use super::create_fallback_error;
+use super::extremes::{Ranking, subtract_rankings};
 use super::hash_index::KeyHash;
 use super::keyed_rows::{KeyedRows, encode_rows};
 use super::list_order::ListOrder;
@@ -40,20 +40,31 @@ pub(super) struct Reduction {
     /// The number of columns without those.
     column_count: usize,
     key_count: usize,
-    /// The rule for each column after the keys. A sort has none.
+    /// The rule for each column after the keys.
     rules: Vec<Subtraction>,
+    /// Those that [`Subtraction::RankedExtreme`] refers to.
+    rankings: Vec<Ranking>,
+}
+
+/// What follows if the row that has the minimum or maximum of a group is removed.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum ExtremeRecovery {
+    /// The subtraction fails, and the caller computes the group again.
+    Recompute,
+    /// The group also keeps its next values. Such an aggregate is not fused.
+    Ranking,
 }
 
 /// How the state of some rows is removed from that of a superset.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 enum Subtraction {
     Count,
     /// The sum is NULL if this other column becomes zero.
     Sum {
         count_index: usize,
     },
-    /// It fails only for infinite terms, and for terms that add up to zero.
-    FloatSum,
+    /// An exact sum or statistic of floats or of `numeric` values. It rarely fails.
+    Encoded(StateSubtraction),
     /// A minimum or maximum is known only if no removed row has it, or if an added one has.
     Extreme,
     /// The same, of booleans or 32-bit integers. Most rows may have the extreme, as with the scale of a
@@ -62,6 +73,13 @@ enum Subtraction {
         /// The column that counts the values. The next one has their sum.
         count_index: usize,
     },
+    /// The same, with the next values in another column.
+    RankedExtreme {
+        ranking_index: usize,
+        column_index: usize,
+    },
+    /// The state of a [`Ranking`].
+    Ranking,
     /// The elements of an `array_agg` without an order.
     List,
     Unsupported,
@@ -69,7 +87,7 @@ enum Subtraction {
 
 impl Subtraction {
     fn is_extreme(&self) -> bool {
-        matches!(self, Self::Extreme | Self::TiedExtreme { .. })
+        matches!(self, Self::Extreme | Self::TiedExtreme { .. } | Self::RankedExtreme { .. })
     }
 }
 
@@ -78,19 +96,18 @@ impl Reduction {
     pub(super) fn new(
         plan: &PlanRef,
         list_order: ListOrder,
+        extremes: ExtremeRecovery,
         context: &TaskContext,
     ) -> Result<Option<Self>> {
         let column_count = plan.schema().fields().len();
-        if !can_merge_outputs(plan) || !is_deterministic(plan.children()[0]) {
+        let is_mergeable = can_merge_outputs(plan) && is_deterministic(plan.children()[0]);
+        let Some(aggregate) = plan.downcast_ref::<AggregateExec>().filter(|_| is_mergeable) else {
             return Ok(None);
-        }
-        let Some(aggregate) = plan.downcast_ref::<AggregateExec>() else {
-            let top_rows = Self { plan: plan.clone(), column_count, key_count: 0, rules: vec![] };
-            return Ok(plan.fetch().map(|_| top_rows));
         };
         let schema = aggregate.input().schema();
-        let mut totals = vec![("count", lit(1_i64), None, Subtraction::Count)];
-        let mut rules = Vec::new();
+        let (count, sum) = (context.udaf("count")?, context.udaf("sum")?);
+        let mut totals = vec![(count.clone(), lit(1_i64), None, Subtraction::Count)];
+        let (mut rules, mut rankings) = (Vec::new(), Vec::new());
         for (function, condition) in zip(aggregate.aggr_expr(), aggregate.filter_expr()) {
             let mut rule = choose_subtraction(function, column_count)?;
             match (&mut rule, &function.expressions()[..]) {
@@ -101,14 +118,36 @@ impl Reduction {
                     if condition.is_some() || argument.nullable(&schema)? =>
                 {
                     *count_index += totals.len();
-                    totals.push(("count", argument.clone(), condition.clone(), Subtraction::Count));
+                    totals.push((
+                        count.clone(),
+                        argument.clone(),
+                        condition.clone(),
+                        Subtraction::Count,
+                    ));
+                }
+                (Subtraction::Extreme | Subtraction::TiedExtreme { .. }, [argument])
+                    if extremes == ExtremeRecovery::Ranking
+                        && let Some(ranking) =
+                            Ranking::new(function, &argument.data_type(&schema)?) =>
+                {
+                    let (ranking_index, column_index) =
+                        (rankings.len(), column_count + totals.len());
+                    let total = Arc::new(ranking.clone().into());
+                    totals.push((total, argument.clone(), condition.clone(), Subtraction::Ranking));
+                    rankings.push(ranking);
+                    rule = Subtraction::RankedExtreme { ranking_index, column_index };
                 }
                 (Subtraction::TiedExtreme { count_index }, [argument]) => {
                     *count_index += totals.len();
                     let sum_rule = Subtraction::Sum { count_index: *count_index };
                     let term = Arc::new(CastExpr::new(argument.clone(), DataType::Int64, None));
-                    totals.push(("count", term.clone(), condition.clone(), Subtraction::Count));
-                    totals.push(("sum", term, condition.clone(), sum_rule));
+                    totals.push((
+                        count.clone(),
+                        term.clone(),
+                        condition.clone(),
+                        Subtraction::Count,
+                    ));
+                    totals.push((sum.clone(), term, condition.clone(), sum_rule));
                 }
                 _ => {}
             }
@@ -117,8 +156,8 @@ impl Reduction {
         let key_count = column_count - rules.len();
         let (mut functions, mut filters) =
             (aggregate.aggr_expr().to_vec(), aggregate.filter_expr().to_vec());
-        for (index, (name, argument, condition, rule)) in totals.into_iter().enumerate() {
-            let total = AggregateExprBuilder::new(context.udaf(name)?, vec![argument]);
+        for (index, (function, argument, condition, rule)) in totals.into_iter().enumerate() {
+            let total = AggregateExprBuilder::new(function, vec![argument]);
             functions
                 .push(total.schema(schema.clone()).alias(format!("rows#{index}")).build()?.into());
             filters.push(condition);
@@ -128,7 +167,7 @@ impl Reduction {
         let mode = AggregateMode::Partial;
         let plan =
             Arc::new(AggregateExec::try_new(mode, group_by, functions, filters, input, schema)?);
-        Ok(Some(Self { plan, column_count, key_count, rules }))
+        Ok(Some(Self { plan, column_count, key_count, rules, rankings }))
     }
 
     /// Returns the plan whose outputs [`Self::update_rows`] takes.
@@ -139,8 +178,16 @@ impl Reduction {
     /// Returns whether a subtraction is unlikely to fail.
     pub(super) fn is_invertible(&self) -> bool {
         let is_invertible =
-            |rule: &Subtraction| !rule.is_extreme() && *rule != Subtraction::Unsupported;
-        !self.rules.is_empty() && self.rules.iter().all(is_invertible)
+            |rule: &Subtraction| !rule.is_extreme() && !matches!(rule, Subtraction::Unsupported);
+        self.rules.iter().all(is_invertible)
+    }
+
+    /// Returns whether a row that is both added and removed has no effect, even if it never existed.
+    pub(super) fn cancels_equal_rows(&self) -> bool {
+        !self
+            .rules
+            .iter()
+            .any(|it| matches!(it, Subtraction::Extreme | Subtraction::TiedExtreme { .. }))
     }
 
     /// Returns whether `columns` are the keys of an aggregate, in their order.
@@ -162,7 +209,7 @@ impl Reduction {
         changed: &mut Vec<KeyHash>,
         context: &Arc<TaskContext>,
     ) -> Result<()> {
-        if !rows.is_empty() || self.rules.is_empty() {
+        if !rows.is_empty() {
             return self.update_rows(rows, added, Vec::new(), changed, context).await.map(drop);
         }
         let added = self.drop_empty_groups(added)?;
@@ -185,7 +232,9 @@ impl Reduction {
             (self.drop_empty_groups(added)?, self.drop_empty_groups(removed)?);
         if added.is_empty() && removed.is_empty() {
             return Ok(true);
-        } else if !removed.is_empty() && self.rules.contains(&Subtraction::Unsupported) {
+        } else if !removed.is_empty()
+            && self.rules.iter().any(|it| matches!(it, Subtraction::Unsupported))
+        {
             return Ok(false);
         }
         let start_index = changed.len();
@@ -199,10 +248,7 @@ impl Reduction {
         let mut merged = self.merge_rows(added, context).await?;
         if !removed.is_empty() {
             let removed = self.merge_rows(removed, context).await?;
-            let difference = match self.plan.downcast_ref::<SortExec>() {
-                Some(sort) => are_after_top_rows(sort, &merged, &removed)?.then_some(merged),
-                None => self.subtract_groups(&merged, &removed, added_groups.as_ref())?,
-            };
+            let difference = self.subtract_groups(&merged, &removed, added_groups.as_ref())?;
             let Some(difference) = difference else { return Ok(false) };
             merged = difference;
         }
@@ -210,9 +256,18 @@ impl Reduction {
         Ok(true)
     }
 
+    /// Returns the index of each key that is a column of the aggregate's input, with that column's.
+    pub(super) fn list_column_keys(&self) -> Vec<(usize, usize)> {
+        let aggregate: &AggregateExec = self.plan.downcast_ref().expect("the plan is an aggregate");
+        let keys = zip(0.., aggregate.group_expr().expr());
+        let keys = keys
+            .filter_map(|(index, (key, _))| Some((index, key.downcast_ref::<Column>()?.index())));
+        keys.filter(|_| !aggregate.group_expr().has_grouping_set()).collect()
+    }
+
     /// Removes the totals that an aggregate emits for no rows, and then the empty batches.
     fn drop_empty_groups(&self, mut batches: Vec<RecordBatch>) -> Result<Vec<RecordBatch>> {
-        for batch in batches.iter_mut().filter(|_| !self.rules.is_empty()) {
+        for batch in &mut batches {
             *batch = filter_record_batch(batch, &not(&is_zero(batch.column(self.column_count)))?)?;
         }
         batches.retain(|batch| batch.num_rows() > 0);
@@ -249,11 +304,13 @@ impl Reduction {
         for (index, (rule, operand)) in list_rules() {
             if let Subtraction::Count | Subtraction::Sum { .. } = rule {
                 columns[index] = subtract_numbers(&columns[index], operand)?;
-            } else if let Subtraction::FloatSum = rule {
-                let Some(sums) = FloatSum::subtract_states(&columns[index], operand) else {
+            } else if let Subtraction::Encoded(subtract_states) = rule {
+                let Some(sums) = subtract_states(&columns[index], operand) else {
                     return Ok(None);
                 };
                 columns[index] = sums;
+            } else if let Subtraction::Ranking = rule {
+                columns[index] = subtract_rankings(&columns[index], operand)?;
             }
         }
         let has_rows = not(&is_zero(&columns[self.column_count]))?;
@@ -266,6 +323,14 @@ impl Reduction {
                     Some(lists) => columns[index] = lists,
                     None => return Ok(None),
                 },
+                Subtraction::RankedExtreme { ranking_index, column_index } => {
+                    let rankings = [groups.column(column_index), &columns[column_index]];
+                    let ranking = &self.rankings[ranking_index];
+                    match ranking.update_extremes(&columns[index], rankings, &has_rows)? {
+                        Some(extremes) => columns[index] = extremes,
+                        None => return Ok(None),
+                    }
+                }
                 Subtraction::Extreme | Subtraction::TiedExtreme { .. } => {
                     let is_removed = not_distinct(&columns[index], operand)?;
                     let mut unknown = is_removed.values() & has_rows.values();
@@ -297,7 +362,15 @@ fn choose_subtraction(function: &AggregateFunctionExpr, count_index: usize) -> R
         "count" if is_exact => Subtraction::Count,
         "sum" if is_exact => Subtraction::Sum { count_index },
         "sum" | "avg" if function.field().data_type() == &DataType::Float64 => {
-            Subtraction::FloatSum
+            Subtraction::Encoded(FloatSum::subtract_states)
+        }
+        name if function.field().data_type() == &DataType::Float64
+            && let Some(subtraction) = find_moment_subtraction(name) =>
+        {
+            Subtraction::Encoded(subtraction)
+        }
+        name if let Some(subtraction) = find_decimal_subtraction(name) => {
+            Subtraction::Encoded(subtraction)
         }
         "array_agg"
             if let DataType::List(element) = state.data_type()
@@ -371,31 +444,6 @@ fn match_keys(
     let is_bijective = indices.len() - indices.null_count() == removed.num_rows()
         && indices.iter().flatten().all_unique();
     Ok(is_bijective.then_some(indices))
-}
-
-/// Returns whether the sorted rows of `removed` all follow the sorted `top_rows`, without a tie.
-fn are_after_top_rows(
-    sort: &SortExec,
-    top_rows: &RecordBatch,
-    removed: &RecordBatch,
-) -> Result<bool> {
-    let Some(last_index) = top_rows.num_rows().checked_sub(1) else { return Ok(false) };
-    let [last, first] =
-        encode_sort_keys(sort, [&top_rows.slice(last_index, 1), &removed.slice(0, 1)])?;
-    Ok(last.row(0) < first.row(0))
-}
-
-/// Returns for the rows of both `batches` bytes that have the order of `sort`.
-pub(super) fn encode_sort_keys(sort: &SortExec, batches: [&RecordBatch; 2]) -> Result<[Rows; 2]> {
-    let [left, right] = batches.map(|batch| {
-        let columns = sort.expr().iter().map(|key| Ok(key.evaluate_to_sort_column(batch)?.values));
-        columns.collect::<Result<Vec<_>>>()
-    });
-    let (left, right) = (left?, right?);
-    let fields = zip(&left, sort.expr().iter())
-        .map(|(column, key)| SortField::new_with_options(column.data_type().clone(), key.options));
-    let converter = RowConverter::new(fields.collect())?;
-    Ok([converter.convert_columns(&left)?, converter.convert_columns(&right)?])
 }
 
 /// Removes the elements of each of `removed` from the same row of `lists`, as from a multiset. Returns

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::iter::zip;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use datafusion::common::Result;
@@ -10,6 +11,7 @@ use itertools::Itertools;
 use rustc_hash::FxHashMap;
 use shoal_scan::{
     KeySet, RowMask, RowSet, RowSetReader, ScanContext, Split, TableScanExec, find_moved_rows,
+    find_rows_in_range,
 };
 
 use super::create_fallback_error;
@@ -30,6 +32,13 @@ pub(super) struct ScanTooLarge;
 pub(super) struct RowChanges {
     pub(super) added: Vec<Split>,
     pub(super) removed: Vec<Split>,
+}
+
+/// The values of a column whose rows count as changed.
+pub(super) enum ChangedValues {
+    Keys(KeySet),
+    /// Timestamps, in the unit of the column.
+    Times(RangeInclusive<i64>),
 }
 
 /// The row sets of two runs, and which of their rows count as unchanged.
@@ -66,42 +75,67 @@ impl<'a> RowComparison<'a> {
         Ok(())
     }
 
-    /// Counts the rows as changed that have one of `keys` in a column of `scan`.
-    pub(super) async fn add_affected_keys(
+    /// Counts the rows as changed that have one of `values` in a column of `scan`.
+    pub(super) async fn add_affected_rows(
         &mut self,
         context: &Arc<ScanContext>,
         scan: &TableScanExec,
         column_index: usize,
-        keys: &KeySet,
+        values: &ChangedValues,
     ) -> Result<()> {
         let is_moved = |key| self.moved.contains_key(key) && !self.later.contains_key(key);
         let sets = self.later.iter().chain(self.earlier.iter().filter(|(key, _)| is_moved(*key)));
         let (set_keys, sets): (Vec<u128>, Vec<_>) = sets.map(|(&key, rows)| (key, &**rows)).unzip();
-        for (key, rows) in zip(set_keys, keys.find_rows(context, scan, column_index, &sets).await?)
-        {
+        let masks = match values {
+            ChangedValues::Keys(keys) => keys.find_rows(context, scan, column_index, &sets).await,
+            ChangedValues::Times(range) => {
+                find_rows_in_range(context, scan, column_index, range, &sets).await
+            }
+        };
+        for (key, rows) in zip(set_keys, masks?) {
             self.affected.entry(key).or_default().push(rows);
         }
         Ok(())
     }
 
     pub(super) fn list_changes(&self) -> RowChanges {
-        let subtract_stable_rows = |key, rows: &Arc<RowSet>, other: Option<&Arc<RowSet>>| {
-            let affected = self.affected.get(key).map_or(&[][..], Vec::as_slice);
-            if affected.is_empty() && other.is_some_and(|other| Arc::ptr_eq(rows, other)) {
-                return None;
-            }
-            let shared = other.map(|it| &it.rows).or_else(|| self.moved.get(key));
-            let shared = shared.cloned().unwrap_or_default();
-            let stable = affected.iter().fold(shared, |rows, it| rows.subtract_rows(it));
-            rows.rows.subtract_rows(&stable).confine_split(&rows.split)
-        };
         let sides = [[self.later, self.earlier], [self.earlier, self.later]];
         let [added, removed] = sides.map(|[sets, others]| {
-            let splits =
-                sets.iter().map(|(key, it)| subtract_stable_rows(key, it, others.get(key)));
-            splits.flatten().collect()
+            let list_rows = |(key, it): (_, &Arc<RowSet>)| {
+                self.find_changed_rows(key, it, others).confine_split(&it.split)
+            };
+            sets.iter().filter_map(list_rows).collect()
         });
         RowChanges { added, removed }
+    }
+
+    /// Returns the masked splits of the unchanged rows that have one of `keys` in a column of `scan`.
+    pub(super) async fn find_unchanged_rows(
+        &self,
+        context: &Arc<ScanContext>,
+        scan: &TableScanExec,
+        column_index: usize,
+        keys: &KeySet,
+    ) -> Result<Vec<Split>> {
+        let sets = Vec::from_iter(self.later.values().map(|rows| &**rows));
+        let masks = zip(self.later, keys.find_rows(context, scan, column_index, &sets).await?);
+        let splits = masks.filter_map(|((key, set), rows)| {
+            rows.subtract_rows(&self.find_changed_rows(key, set, self.earlier))
+                .confine_split(&set.split)
+        });
+        Ok(splits.collect())
+    }
+
+    /// Returns those of `rows`, which one run has for `key`, that differ in the run that has `others`.
+    fn find_changed_rows(&self, key: &u128, rows: &Arc<RowSet>, others: &RowSets) -> RowMask {
+        let (affected, other) =
+            (self.affected.get(key).map_or(&[][..], Vec::as_slice), others.get(key));
+        if affected.is_empty() && other.is_some_and(|other| Arc::ptr_eq(rows, other)) {
+            return RowMask::default();
+        }
+        let shared = other.map(|it| &it.rows).or_else(|| self.moved.get(key));
+        let shared = shared.cloned().unwrap_or_default();
+        rows.rows.subtract_rows(&affected.iter().fold(shared, |rows, it| rows.subtract_rows(it)))
     }
 
     /// Returns the splits of both sides of [`Self::list_changes`].

@@ -20,8 +20,10 @@ use super::rows::{DecimalColumn, Operands};
 use super::value::{BigDecimal, Decimal};
 use super::{NUMERIC, create_overflow_error};
 use crate::Kernel;
+use crate::float_aggregates::StateSubtraction;
 use crate::mergeable::{
     AccumulatorFactory, Finalizer, MergeableState, add_each_row, create_state_fields, read_bytes,
+    subtract_each_state,
 };
 
 /// Followed by `sum`, `var`, `var_pop`, `stddev` or `stddev_pop`, it names an aggregate of any
@@ -42,6 +44,17 @@ pub const VARIANCE_FROM_SUMS: Kernel = Kernel::new("pg.numeric_variance", |argum
 pub(crate) fn create_aggregates() -> [Arc<AggregateUDF>; 5] {
     ["sum", "var", "var_pop", "stddev", "stddev_pop"]
         .map(|name| Arc::new(DecimalAggregate { name: format!("{AGGREGATE_PREFIX}{name}") }.into()))
+}
+
+/// Returns the subtraction for the aggregate of this module called `name`. It fails if the scale of a
+/// result is unknown, because no term with the greatest one remains.
+pub fn find_decimal_subtraction(name: &str) -> Option<StateSubtraction> {
+    Some(match name.strip_prefix(AGGREGATE_PREFIX)? {
+        "sum" => {
+            |states, removed| subtract_each_state(states, removed, PowerSums::<1>::subtract_state)
+        }
+        _ => |states, removed| subtract_each_state(states, removed, PowerSums::<2>::subtract_state),
+    })
 }
 
 fn compute_variance([count, sum, squares]: [BigDecimal; 3], name: &str) -> Option<BigDecimal> {
@@ -102,6 +115,10 @@ impl ExactSum {
         Some(())
     }
 
+    fn get_scale(&self) -> i32 {
+        self.allocated_part.as_ref().map_or(self.inline_part.scale, |it| it.scale)
+    }
+
     fn to_big_decimal(&self) -> BigDecimal {
         let Decimal { digits, scale } = self.inline_part;
         let allocated_part = self.allocated_part.clone().unwrap_or_default();
@@ -139,11 +156,38 @@ impl ExactSum {
 struct PowerSums<const N: usize> {
     row_count: u64,
     sums: [ExactSum; N],
+    /// The greatest scale of a value, and the number of values that have it.
+    max_scale: (i32, u64),
 }
 
 impl<const N: usize> Default for PowerSums<N> {
     fn default() -> Self {
-        Self { row_count: 0, sums: std::array::from_fn(|_| ExactSum::default()) }
+        Self { row_count: 0, sums: std::array::from_fn(|_| ExactSum::default()), max_scale: (0, 0) }
+    }
+}
+
+impl<const N: usize> PowerSums<N> {
+    /// Records `count` further values of `scale`. It has no branch on the usual, lesser scales.
+    #[inline(always)]
+    fn count_scale(&mut self, (scale, count): (i32, u64)) {
+        if scale > self.max_scale.0 {
+            self.max_scale = (scale, 0);
+        }
+        self.max_scale.1 += count * u64::from(scale == self.max_scale.0);
+    }
+
+    fn subtract_state(mut self, removed: Self) -> Option<Self> {
+        self.row_count = self.row_count.checked_sub(removed.row_count)?;
+        if self.row_count == 0 {
+            return Some(Self::default());
+        } else if removed.max_scale.0 == self.max_scale.0 {
+            self.max_scale.1 = self.max_scale.1.checked_sub(removed.max_scale.1)?;
+        }
+        for (sum, removed) in self.sums.iter_mut().zip(&removed.sums) {
+            sum.add_sum(&ExactSum::new(None, || Ok(-removed.to_big_decimal())).ok()?);
+        }
+        // No sum has a scale under 0.
+        (self.max_scale.0 == 0 || self.max_scale.1 > 0).then_some(self)
     }
 }
 
@@ -161,6 +205,7 @@ impl<const N: usize> MergeableState for PowerSums<N> {
             let (value, mut term) =
                 (column.get_value(row), Self { row_count: 1, ..Self::default() });
             term.sums[0] = ExactSum::new(value, || column.get_big_value(row))?;
+            term.max_scale = (term.sums[0].get_scale(), 1);
             if let Some(square) = term.sums.get_mut(1) {
                 *square = ExactSum::new(value.and_then(|it| it.try_multiply(&it)), || {
                     column
@@ -184,11 +229,15 @@ impl<const N: usize> MergeableState for PowerSums<N> {
         let column = DecimalColumn::new(&arguments[0])?;
         let add_row = |row: usize| {
             let Some(index) = get_index(row) else { return Ok(()) };
-            let PowerSums { row_count, sums } = &mut states[index];
-            *row_count += 1;
-            if column.get_value(row).and_then(|it| sums[0].add_narrow_value(it)).is_none() {
-                sums[0]
-                    .add_sum(&ExactSum::new(column.get_value(row), || column.get_big_value(row))?);
+            let (state, value) = (&mut states[index], column.get_value(row));
+            state.row_count += 1;
+            match value.filter(|&it| state.sums[0].add_narrow_value(it).is_some()) {
+                Some(value) => state.count_scale((value.scale, 1)),
+                None => {
+                    let term = ExactSum::new(column.get_value(row), || column.get_big_value(row))?;
+                    state.sums[0].add_sum(&term);
+                    state.count_scale((term.get_scale(), 1));
+                }
             }
             Ok(())
         };
@@ -210,17 +259,22 @@ impl<const N: usize> MergeableState for PowerSums<N> {
     #[inline(always)]
     fn merge_state(&mut self, other: &Self) {
         self.row_count += other.row_count;
+        self.count_scale(other.max_scale);
         self.sums.iter_mut().zip(&other.sums).for_each(|(sum, other)| sum.add_sum(other));
     }
 
     fn write_state(&self, output: &mut Vec<u8>) {
         output.extend(self.row_count.to_le_bytes());
+        output.extend(self.max_scale.0.to_le_bytes());
+        output.extend(self.max_scale.1.to_le_bytes());
         self.sums.iter().for_each(|sum| sum.write_sum(output));
     }
 
     fn read_state(input: &mut &[u8]) -> Option<Self> {
         let mut state =
             Self { row_count: u64::from_le_bytes(read_bytes(input)?), ..Self::default() };
+        state.max_scale =
+            (i32::from_le_bytes(read_bytes(input)?), u64::from_le_bytes(read_bytes(input)?));
         for sum in &mut state.sums {
             *sum = ExactSum::read_sum(input)?;
         }
@@ -228,7 +282,7 @@ impl<const N: usize> MergeableState for PowerSums<N> {
     }
 }
 
-const SUM: Finalizer<PowerSums<1>> = Finalizer(|PowerSums { row_count, sums: [sum] }| {
+const SUM: Finalizer<PowerSums<1>> = Finalizer(|PowerSums { row_count, sums: [sum], .. }| {
     let bits = sum.inline_part.encode_bits().filter(|_| sum.allocated_part.is_none());
     let bits = bits.map_or_else(|| encode_result(Some(sum.to_big_decimal())), Ok)?;
     Ok((*row_count > 0).then_some(bits))

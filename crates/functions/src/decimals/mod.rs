@@ -24,7 +24,7 @@ use datafusion::common::{DataFusionError, Result, ScalarValue};
 use shoal_core::ErrorKind;
 
 pub(crate) use self::aggregates::create_aggregates;
-pub use self::aggregates::{AGGREGATE_PREFIX, VARIANCE_FROM_SUMS};
+pub use self::aggregates::{AGGREGATE_PREFIX, VARIANCE_FROM_SUMS, find_decimal_subtraction};
 pub use self::arithmetic::{
     ABSOLUTE_VALUE, ADD, CEILING, CHECK_MAGNITUDE, CONVERT, DIVIDE, DIVIDE_TO_INTEGER, FLOOR,
     FROM_FIXED, GCD, LCM, MULTIPLY, NEGATE, REMAINDER, ROUND, SIGN, SUBTRACT, TRUNCATE,

@@ -18,6 +18,7 @@ use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, GroupsAccumulator, ReversedUDAF, Signature,
 };
 
+pub use self::moments::{StateSubtraction, find_moment_subtraction};
 pub use self::sums::{FloatSum, sum_as_integers};
 use crate::mergeable::{AccumulatorFactory, create_state_fields};
 

@@ -10,7 +10,7 @@ use super::exact_sum::{BigFraction, ExactSum, split_float};
 use super::fixed_moments::{FixedMoments, choose_unit_exponent};
 use super::sums::FloatSum;
 use crate::floats::create_overflow_error;
-use crate::mergeable::{Finalizer, MergeableState, add_each_row};
+use crate::mergeable::{Finalizer, MergeableState, add_each_row, subtract_each_state};
 
 /// With fewer rows for each state, a batch gains nothing from sums of its own.
 const MIN_ROWS_PER_STATE: usize = 8;
@@ -47,6 +47,15 @@ pub(super) fn find_bivariate_statistic(name: &str) -> Option<Finalizer<Moments<2
     }))
 }
 
+/// A function like [`FloatSum::subtract_states`].
+pub type StateSubtraction = fn(&ArrayRef, &ArrayRef) -> Option<ArrayRef>;
+
+/// Returns the subtraction for the statistic of floats called `name`. It fails for an infinite term.
+pub fn find_moment_subtraction(name: &str) -> Option<StateSubtraction> {
+    let univariate = find_univariate_statistic(name).map(|_| Moments::<1, 1>::subtract_states as _);
+    univariate.or(find_bivariate_statistic(name).map(|_| Moments::<2, 3>::subtract_states as _))
+}
+
 /// The sums of `N` variables and of their `P` pairwise products.
 #[derive(Clone, Debug)]
 pub(super) struct Moments<const N: usize, const P: usize> {
@@ -67,6 +76,24 @@ impl<const N: usize, const P: usize> Default for Moments<N, P> {
 
 /// A fraction is `None` if it depends on a value that is not finite.
 impl<const N: usize, const P: usize> Moments<N, P> {
+    fn subtract_states(states: &ArrayRef, removed: &ArrayRef) -> Option<ArrayRef> {
+        subtract_each_state(states, removed, |mut state: Self, removed| {
+            if state.sums[Y].term_count == removed.sums[Y].term_count {
+                return Some(Self::default());
+            }
+            for (sum, removed) in state.sums.iter_mut().zip(&removed.sums) {
+                sum.term_count = (sum.term_count.checked_sub(removed.term_count))
+                    .filter(|_| removed.special_sum.is_finite())?;
+                sum.finite_sum.subtract_sum(&removed.finite_sum);
+            }
+            let products = state.products.as_flattened_mut().iter_mut();
+            products
+                .zip(removed.products.as_flattened())
+                .for_each(|(sum, it)| sum.subtract_sum(it));
+            Some(state)
+        })
+    }
+
     fn get_count(&self) -> BigFraction {
         BigFraction::from_integer(self.sums[Y].term_count.into())
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, Float64Array};
+use arrow::array::{Array, ArrayRef, BinaryArray, Float64Array};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Float64Type};
 use datafusion::common::Result;
@@ -11,7 +11,7 @@ use itertools::Itertools;
 
 use super::exact_sum::{ExactSum, join_float, split_float};
 use crate::floats::{clear_nan_sign, create_overflow_error};
-use crate::mergeable::{Finalizer, MergeableState, encode_states, read_bytes};
+use crate::mergeable::{Finalizer, MergeableState, encode_states, read_bytes, subtract_each_state};
 
 pub(super) const SUM: Finalizer<FloatSum> = Finalizer(FloatSum::round_sum);
 pub(super) const AVERAGE: Finalizer<FloatSum> = Finalizer(FloatSum::compute_average);
@@ -104,14 +104,7 @@ impl FloatSum {
     /// in which NULL has no terms. Returns `None` if one of those is not finite, or if a difference is
     /// a zero, whose sign is unknown.
     pub fn subtract_states(states: &ArrayRef, removed: &ArrayRef) -> Option<ArrayRef> {
-        let [states, removed] = [states, removed].map(|column| {
-            let states = column.as_binary::<i32>().iter();
-            states.map(|bytes| {
-                bytes.map_or(Some(Self::default()), |mut it| Self::read_state(&mut it))
-            })
-        });
-        let subtract_state = |(state, removed): (Option<Self>, Option<Self>)| {
-            let (mut state, removed) = (state?, removed?);
+        subtract_each_state(states, removed, |mut state: Self, removed| {
             state.term_count = state.term_count.checked_sub(removed.term_count)?;
             if state.term_count == 0 {
                 return Some(Self::default());
@@ -119,8 +112,7 @@ impl FloatSum {
             state.finite_sum.subtract_sum(&removed.finite_sum);
             let is_known = removed.special_sum == 0.0 && state.finite_sum.round_to_float() != 0.0;
             (removed.term_count == 0 || is_known).then_some(state)
-        };
-        states.zip(removed).map(subtract_state).collect::<Option<Vec<_>>>().map(encode_states)
+        })
     }
 
     fn round_sum(&self) -> Result<Option<f64>> {

@@ -173,3 +173,17 @@ impl<S: MergeableState> Accumulator for SingleState<S> {
         size_of::<Self>()
     }
 }
+
+/// Returns the results of `subtract_state` for two columns of partial states, in which NULL has no terms.
+pub(crate) fn subtract_each_state<S: MergeableState>(
+    states: &ArrayRef,
+    removed: &ArrayRef,
+    subtract_state: impl Fn(S, S) -> Option<S>,
+) -> Option<ArrayRef> {
+    let [states, removed] = [states, removed].map(|column| {
+        let states = column.as_binary::<i32>().iter();
+        states.map(|bytes| bytes.map_or(Some(S::default()), |mut it| S::read_state(&mut it)))
+    });
+    let differences = states.zip(removed).map(|(state, removed)| subtract_state(state?, removed?));
+    differences.collect::<Option<Vec<_>>>().map(encode_states)
+}

@@ -96,6 +96,10 @@ impl Splitter<'_> {
     /// Like [`Self::choose_broadcast_side`], but measures each input whose estimate could mislead.
     pub(super) fn choose_broadcast(&mut self, join: &Join) -> Result<Option<Broadcast>> {
         let expected_side = self.find_small_side(join);
+        if self.has_changing_build(join, expected_side) {
+            let side = self.choose_followed_side(join, expected_side);
+            return Ok(side.map(|side| Broadcast { side, rows: None }));
+        }
         let is_adaptive = match self.options.join_choice {
             JoinChoice::Estimated => false,
             JoinChoice::Measured => {
@@ -296,7 +300,7 @@ impl Splitter<'_> {
     ) -> Result<Subplan> {
         let (original, probe_side) = (join.get_input(side), side.negate());
         // Only the probe side: the build side's cache key should not depend on the other's files.
-        let mut probe = Arc::clone(&restrict_key_ranges(join)?[probe_side as usize]);
+        let mut probe = Arc::clone(&restrict_key_ranges(join, self.options)?[probe_side as usize]);
         let mut build = rows.or_else(|| self.can_embed(original).then(|| Arc::clone(original)));
         if self.should_filter_by_keys(join, probe_side)
             && self.can_reduce_input(&probe, original)
@@ -330,7 +334,8 @@ impl Splitter<'_> {
     /// Returns whether every node may compute `plan` for itself, which saves a stage.
     fn can_embed(&self, plan: &PlanRef) -> bool {
         let is_small = count_splits(plan) <= MAX_EMBEDDED_SPLIT_COUNT
-            && estimate_scanned_bytes(plan) < self.options.embedded_scan_limit_bytes;
+            && estimate_scanned_bytes(plan) < self.options.embedded_scan_limit_bytes
+            && !self.is_changing(plan);
         Exchange::from_plan(plan).is_some() || is_small && is_deterministic(plan)
     }
 }

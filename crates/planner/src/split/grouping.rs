@@ -55,7 +55,6 @@ impl Splitter<'_> {
         if self.options.is_incremental
             && *aggregate.mode() == AggregateMode::Single
             && !has_order(aggregate.input())
-            && can_expand_distinct(plan, aggregate)
             && let Some(expanded) = match separate_first_argument(plan, aggregate)? {
                 None => expand_distinct(plan, aggregate)?,
                 separated => separated,

@@ -284,7 +284,8 @@ impl Splitter<'_> {
             let output = self.split_shuffle_join(&inner)?;
             return if swapped.is::<HashJoinExec>() { Ok(output) } else { output.append(&swapped) };
         }
-        let [left, right] = self.split_filtered_inputs(join, restrict_key_ranges(join)?)?;
+        let [left, right] =
+            self.split_filtered_inputs(join, restrict_key_ranges(join, self.options)?)?;
         if left.is_single() && right.is_single() {
             let plan = rebuild_plan(join.plan, vec![left.plan, right.plan])?;
             return Ok(Subplan::in_single_task(plan));

@@ -4,15 +4,22 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{JoinSide, Result, Statistics};
+use datafusion::physical_expr::PhysicalExprRef;
+use datafusion::physical_plan::aggregates::{
+    AggregateExec, AggregateInputMode, AggregateOutputMode,
+};
 use datafusion::physical_plan::empty::EmptyExec;
 use datafusion::physical_plan::joins::HashJoinExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
 use shoal_scan::{RowSetReader, Split, TableScanExec, separate_row_sets};
 
 use super::columns::{list_columns, list_output_expressions};
 use super::distribution::get_column_index;
 use super::join::Join;
+use super::window::list_window_functions;
 use crate::PlanRef;
-use crate::analysis::{list_operators, list_scans};
+use crate::analysis::{has_limit, list_operators, list_scans};
+use crate::operators::{Concat, OperatorExec};
 
 /// A table that is the build side of a join. A probe row depends only on its rows of the same key.
 pub struct JoinedTable {
@@ -58,7 +65,8 @@ impl JoinedTable {
         plan.transform_up(replace_scan).data()
     }
 
-    fn has_scan(&self, scan: &TableScanExec) -> bool {
+    /// Returns whether `scan` is that of [`Self::plan`].
+    pub fn has_scan(&self, scan: &TableScanExec) -> bool {
         list_scans(&self.plan).any(|own| Arc::ptr_eq(own.get_spec(), scan.get_spec()))
     }
 }
@@ -116,13 +124,64 @@ fn find_joined_table(
     Ok(Some(JoinedTable { scan, reader, plan, key_index, probe_table, probe_key_index }))
 }
 
-/// Follows a column to its scan, through filters, projections and joins. An outer join may have
+/// Returns whether `operator` has one input, and the rows and columns of that as its first columns.
+fn keeps_columns(operator: &PlanRef) -> bool {
+    operator.is::<SortExec>() && !has_limit(operator)
+        || list_window_functions(operator).is_some()
+        || operator.is::<OperatorExec<Concat>>() && operator.children().len() == 1
+}
+
+/// Follows a column to its scan, through filters, projections, windows and joins. An outer join may have
 /// replaced a value of its build side by NULL.
 pub fn trace_scan_column(plan: &PlanRef, column_index: usize) -> Option<(&TableScanExec, usize)> {
-    if let Some(scan) = plan.downcast_ref::<TableScanExec>() {
-        return Some((scan, column_index));
+    let (leaf, column_index) = trace_column(plan, column_index, false)?;
+    Some((leaf.downcast_ref()?, column_index))
+}
+
+/// Returns a leaf and its column that has every value of a column of `plan`, other than NULL. It also
+/// follows the keys, minimums and maximums of aggregates.
+pub fn trace_leaf_column(plan: &PlanRef, column_index: usize) -> Option<(&PlanRef, usize)> {
+    trace_column(plan, column_index, true)
+}
+
+/// Returns the input column that has every value of a column of `aggregate`.
+fn trace_aggregate_column(
+    aggregate: &AggregateExec,
+    column_index: usize,
+) -> Option<PhysicalExprRef> {
+    let (group_by, functions) = (aggregate.group_expr(), aggregate.aggr_expr());
+    if let Some((key, _)) = group_by.expr().get(column_index) {
+        return Some(Arc::clone(key));
+    }
+    let (key_count, mode) = (group_by.num_group_exprs(), aggregate.mode());
+    let (earlier, later) = functions.split_at_checked(column_index.checked_sub(key_count)?)?;
+    let function =
+        later.first().filter(|it| matches!(it.fun().name(), "min" | "max") && !it.is_distinct());
+    let function = function.filter(|_| mode.output_mode() == AggregateOutputMode::Final)?;
+    if mode.input_mode() == AggregateInputMode::Raw {
+        return function.expressions().pop();
+    }
+    let state_counts = earlier.iter().map(|it| Some(it.state_fields().ok()?.len()));
+    list_columns(&aggregate.input().schema())
+        .into_iter()
+        .nth(key_count + state_counts.sum::<Option<usize>>()?)
+}
+
+fn trace_column(
+    plan: &PlanRef,
+    column_index: usize,
+    follows_aggregates: bool,
+) -> Option<(&PlanRef, usize)> {
+    if plan.children().is_empty() {
+        return Some((plan, column_index));
     }
     let (child_index, column) = match Join::from_plan(plan) {
+        None if follows_aggregates && let Some(aggregate) = plan.downcast_ref() => {
+            (0, trace_aggregate_column(aggregate, column_index)?)
+        }
+        None if keeps_columns(plan) => {
+            (0, list_columns(&plan.children()[0].schema()).into_iter().nth(column_index)?)
+        }
         None => (0, list_output_expressions(plan)?.swap_remove(column_index)),
         Some(join) => match join.trace_columns(&[column_index]) {
             Some((JoinSide::Right, mut columns)) => (1, columns.remove(0)),
@@ -138,5 +197,5 @@ pub fn trace_scan_column(plan: &PlanRef, column_index: usize) -> Option<(&TableS
             }
         },
     };
-    trace_scan_column(plan.children()[child_index], get_column_index(&column)?)
+    trace_column(plan.children()[child_index], get_column_index(&column)?, follows_aggregates)
 }

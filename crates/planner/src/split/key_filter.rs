@@ -48,6 +48,8 @@ impl Splitter<'_> {
         inputs: [PlanRef; 2],
     ) -> Result<[Subplan; 2]> {
         let side = SIDES.into_iter().rfind(|&side| self.should_filter_by_keys(join, side));
+        // An incremental state cannot follow the changes of a filter.
+        let side = side.filter(|_| !self.options.is_incremental);
         let [left, right] = inputs;
         let (source, mut target) =
             if side == Some(JoinSide::Left) { (right, left) } else { (left, right) };

@@ -15,9 +15,9 @@ use shoal_scan::TableScanExec;
 use super::columns::{create_column, list_output_expressions};
 use super::distribution::get_column_index;
 use super::join::{Join, SIDES};
-use crate::PlanRef;
 use crate::analysis::{has_limit, read_integer};
 use crate::ordering::rebuild_plan;
+use crate::{PlanRef, SplitOptions};
 
 /// An integer column of a scan, with the bounds of its files.
 struct ScanColumn<'a> {
@@ -29,8 +29,10 @@ struct ScanColumn<'a> {
 }
 
 /// Returns the inputs of `join`. The scan of one may have gained a predicate.
-pub(super) fn restrict_key_ranges(join: &Join) -> Result<[PlanRef; 2]> {
-    let is_enabled = !join.matches_nulls() && !TestSwitch::NoPruning.is_enabled();
+pub(super) fn restrict_key_ranges(join: &Join, options: &SplitOptions) -> Result<[PlanRef; 2]> {
+    // The bounds change with each commit, and an incremental state depends on the predicate.
+    let is_enabled =
+        !options.is_incremental && !join.matches_nulls() && !TestSwitch::NoPruning.is_enabled();
     let [left, right] = SIDES.map(|side| {
         let find_columns = |side| {
             join.get_keys(side)

@@ -22,6 +22,7 @@ mod grouping;
 mod indexed_join;
 mod join;
 mod join_order;
+mod joined_inputs;
 mod joined_tables;
 mod key_filter;
 mod key_pruning;
@@ -43,6 +44,7 @@ mod top_per_key;
 mod top_rows;
 mod union_aggregation;
 mod window;
+mod window_reach;
 mod window_totals;
 mod write;
 
@@ -70,7 +72,11 @@ pub(crate) use self::columns::{list_output_expressions, reindex_columns};
 use self::distribution::{Distribution, trace_column};
 use self::grouping::get_window_keys;
 pub(crate) use self::join::{Join, SIDES};
-pub use self::joined_tables::{JoinedTable, separate_joined_tables, trace_scan_column};
+pub(crate) use self::joined_inputs::add_broadcast_keys;
+pub use self::joined_inputs::{JoinedInput, list_joined_inputs};
+pub use self::joined_tables::{
+    JoinedTable, separate_joined_tables, trace_leaf_column, trace_scan_column,
+};
 pub(crate) use self::null_aware_join::remove_null_awareness;
 pub(crate) use self::null_safe_keys::extract_null_safe_keys;
 pub use self::percentile_readers::{OrderStatistic, PercentileReaders};
@@ -79,6 +85,7 @@ use self::top_per_key::RankLimit;
 use self::top_rows::select_top_rows;
 pub use self::window::get_builtin;
 pub(crate) use self::window::{WindowFunction, list_uniform_functions, list_window_functions};
+pub use self::window_reach::WindowReach;
 use crate::analysis::{has_limit, list_operators};
 use crate::estimates::{Estimator, estimate_scanned_bytes};
 use crate::nesting::run_with_stack;

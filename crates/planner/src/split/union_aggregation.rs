@@ -28,11 +28,11 @@ impl Splitter<'_> {
     ) -> Result<Option<Subplan>> {
         let (input, functions) = (aggregate.input(), aggregate.aggr_expr());
         let is_supported = *aggregate.mode() == AggregateMode::Single
-            && !self.options.is_incremental
             && !has_order(input)
             && functions.iter().all(|it| is_order_independent(it) && it.order_bys().is_empty());
         let branches = if is_supported { list_branches(input)? } else { Vec::new() };
-        if branches.is_empty() || !self.is_worth_sampling(input) {
+        // An incremental state follows one scan.
+        if branches.is_empty() || !self.options.is_incremental && !self.is_worth_sampling(input) {
             return Ok(None);
         }
         let create_phase = |mode, group_by, functions: &[_], input| {

@@ -253,7 +253,7 @@ fn list_arguments(function: &WindowFunction) -> Vec<PhysicalExprRef> {
 }
 
 /// Returns the offset of a bound of a `ROWS` frame from the current row, unless it is unbounded.
-fn read_offset(bound: &WindowFrameBound) -> Option<i64> {
+pub(super) fn read_offset(bound: &WindowFrameBound) -> Option<i64> {
     match bound {
         WindowFrameBound::Preceding(count) => read_integer(count)?.checked_neg(),
         WindowFrameBound::CurrentRow => Some(0),

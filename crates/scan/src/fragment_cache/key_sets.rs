@@ -1,5 +1,6 @@
-//! Finds the rows of one table that have the keys of some rows of another.
+//! Finds the rows of one table that have the keys of some rows of another, or a range of times.
 
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -7,10 +8,13 @@ use arrow::array::{AsArray, Int64Array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use arrow::error::ArrowError;
-use datafusion::common::{DataFusionError, Result};
+use datafusion::common::{DataFusionError, Result, ScalarValue};
+use datafusion::logical_expr::Operator;
+use datafusion::physical_expr::expressions::{BinaryExpr, Column, lit};
 use futures::TryStreamExt;
 use shoal_vector::{Code, CodedVector, Selection, Values, Vector, with_codes};
 
+use crate::ranges::ColumnRange;
 use crate::row_mask::MaskBuilder;
 use crate::{RowMask, RowSet, ScanContext, Segment, Split, TableScanExec};
 
@@ -65,21 +69,11 @@ impl KeySet {
         column_index: usize,
         row_sets: &[&RowSet],
     ) -> Result<Vec<RowMask>> {
-        let splits = Vec::from_iter(row_sets.iter().map(|it| it.rows.mask_split(&it.split)));
         let keys = Int64Array::from(self.sorted.clone());
         let keys = cast(&keys, scan.get_spec().schema.field(column_index).data_type())?;
         // The scan skips row groups by their bounds, and rows by its value indexes.
         let scan = scan.scan_stored_rows(&[column_index], [])?.with_key_values(0, &keys);
-        let scan = scan.with_splits(splits);
-        let mut segments = pin!(scan.read_segments(context.clone()));
-        let mut found = MaskBuilder::new(row_sets.len());
-        while let Some(mut segment) = segments.try_next().await.map_err(wrap_error)? {
-            if !segment.selection.is_empty() {
-                self.retain_rows(&mut segment)?;
-                found.add_rows(scan.get_splits(), &segment.list_origins(), &segment.selection);
-            }
-        }
-        Ok(found.finish_masks().collect())
+        find_masked_rows(context, &scan, row_sets, |segment| self.retain_rows(segment)).await
     }
 
     fn list_keys(&self, min: i64, max: i64) -> &[i64] {
@@ -128,6 +122,46 @@ impl KeySet {
             selection.retain_values(values, |value| keys.binary_search(&decode_key(value)).is_ok());
         }
     }
+}
+
+/// Returns for each of `row_sets` the rows whose value in a timestamp column of `scan` is in `range`.
+pub async fn find_rows_in_range(
+    context: &Arc<ScanContext>,
+    scan: &TableScanExec,
+    column_index: usize,
+    range: &RangeInclusive<i64>,
+    row_sets: &[&RowSet],
+) -> Result<Vec<RowMask>> {
+    let scan = scan.scan_stored_rows(&[column_index], [])?;
+    let field = scan.get_spec().schema.field(0);
+    let limits = [(Operator::GtEq, range.start()), (Operator::LtEq, range.end())];
+    let limits = limits.into_iter().map(|(operator, &bound)| {
+        let bound = lit(ScalarValue::from(bound).cast_to(field.data_type())?);
+        Ok(Arc::new(BinaryExpr::new(Arc::new(Column::new(field.name(), 0)), operator, bound)) as _)
+    });
+    let scan = scan.with_conditions(limits.collect::<Result<_>>()?);
+    let bounds = i128::from(*range.start())..=i128::from(*range.end());
+    let range = ColumnRange { column_index: 0, bounds, is_only_use: false };
+    find_masked_rows(context, &scan, row_sets, |segment| range.retain_rows(segment)).await
+}
+
+/// Returns for each of `row_sets` those of its rows that `retain_rows` leaves of `scan`.
+async fn find_masked_rows(
+    context: &Arc<ScanContext>,
+    scan: &TableScanExec,
+    row_sets: &[&RowSet],
+    retain_rows: impl Fn(&mut Segment) -> Result<(), ArrowError>,
+) -> Result<Vec<RowMask>> {
+    let scan = scan.with_splits(row_sets.iter().map(|it| it.rows.mask_split(&it.split)).collect());
+    let mut segments = pin!(scan.read_segments(context.clone()));
+    let mut found = MaskBuilder::new(row_sets.len());
+    while let Some(mut segment) = segments.try_next().await.map_err(wrap_error)? {
+        if !segment.selection.is_empty() {
+            retain_rows(&mut segment)?;
+            found.add_rows(scan.get_splits(), &segment.list_origins(), &segment.selection);
+        }
+    }
+    Ok(found.finish_masks().collect())
 }
 
 fn decode_keys(vector: &Vector) -> Result<Int64Array, ArrowError> {

@@ -27,7 +27,7 @@ use shoal_core::QueryId;
 pub(crate) use self::history::ReuseHistory;
 pub(crate) use self::index::SharedIndex;
 pub use self::index::{IndexLookup, ScopedResult};
-pub use self::key_sets::KeySet;
+pub use self::key_sets::{KeySet, find_rows_in_range};
 pub use self::moved_rows::find_moved_rows;
 pub use self::row_sets::{RowSet, RowSetReader};
 pub use self::scope::{ResultScope, ScanScope};

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, internal_datafusion_err};
-use datafusion::physical_expr::split_conjunction;
+use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
+use datafusion::physical_expr::expressions::{Literal, lit};
+use datafusion::physical_expr::{PhysicalExprRef, split_conjunction};
 use datafusion::physical_plan::ExecutionPlan;
 
 use super::RowSetReader;
@@ -69,8 +70,15 @@ pub(super) fn find_max_step(data_type: &DataType) -> Option<i128> {
 }
 
 impl TableScanExec {
-    /// Returns a hash of the table and of the predicate without its time ranges. Adds the bounds of
-    /// those to `time_bounds`, in units by which they move at most once between two refreshes.
+    /// Returns this scan with `predicate`, which must read the same columns as its own.
+    pub fn with_predicate(&self, predicate: Option<PhysicalExprRef>) -> Self {
+        let mut shared = SharedScan::new(self.get_spec().clone(), predicate);
+        shared.ranges = self.get_shared_scan().ranges.clone();
+        self.with_shared_scan(shared)
+    }
+
+    /// Returns a hash of the table and of the predicate without its time ranges and other timestamps.
+    /// Adds those to `time_bounds`, in units by which they move at most once between two refreshes.
     pub fn hash_fixed_conditions(&self, time_bounds: &mut Vec<i64>) -> u128 {
         let spec = self.get_spec();
         let mut conjuncts =
@@ -84,6 +92,23 @@ impl TableScanExec {
             time_bounds.extend(bounds.into_iter().flatten());
             false
         });
-        compute_hash((&spec.table_name, conjuncts))
+        let mut remove_timestamp = |expression: PhysicalExprRef| {
+            let value = expression.downcast_ref::<Literal>().map(Literal::value);
+            if let Some(
+                value @ (ScalarValue::TimestampMicrosecond(Some(time), _)
+                | ScalarValue::TimestampNanosecond(Some(time), _)),
+            ) = value
+            {
+                time_bounds
+                    .extend(find_max_step(&value.data_type()).map(|step| time / step as i64));
+                return Ok(Transformed::yes(lit(ScalarValue::try_from(&value.data_type())?)));
+            }
+            Ok(Transformed::no(expression))
+        };
+        let conjuncts = conjuncts.into_iter().map(|conjunct| {
+            let fixed = Arc::clone(conjunct).transform_up(&mut remove_timestamp).data();
+            fixed.unwrap_or_else(|_| Arc::clone(conjunct))
+        });
+        compute_hash((&spec.table_name, Vec::from_iter(conjuncts)))
     }
 }
