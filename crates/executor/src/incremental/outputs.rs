@@ -22,9 +22,10 @@ use super::hash_index::{KeyHash, get_bucket};
 use super::keyed_rows::{KeyHashes, KeyedRows, hash_columns};
 use super::reduction::collect_rows;
 use crate::attempt::stage::{LeafScope, Template, list_leaves};
+use crate::find_cause;
 use crate::memory::create_reservation;
 use crate::operators::fused_rows::RowAttempt;
-use crate::operators::pacing::BatchSizes;
+use crate::operators::pacing::{BatchSizeLowered, BatchSizes};
 use crate::pool::yielding::yield_between_batches;
 use futures::{StreamExt, stream};
 
@@ -194,7 +195,14 @@ impl StageOutputs {
         plan: &PlanRef,
         leaves: Vec<PlanRef>,
     ) -> Result<Vec<RecordBatch>> {
-        collect_rows(self.create_pipeline(plan, leaves)?, &self.context).await
+        let batch_sizes = BatchSizes::default();
+        loop {
+            let pipeline = self.create_pipeline(plan, leaves.clone(), &batch_sizes)?;
+            match collect_rows(pipeline, &self.context).await {
+                Err(error) if find_cause::<BatchSizeLowered>(&error).is_some() => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Returns the rows of `plan`, all of whose shuffled inputs are keyed, for each of their buckets.
@@ -228,6 +236,7 @@ impl StageOutputs {
         let pipeline = self.create_pipeline(
             shuffle.find_producer(plan),
             vec![assign_probe_splits(plan, splits)],
+            &BatchSizes::default(),
         )?;
         if let Some(attempt) = OperatorExec::<RowAttempt>::find_operator(&pipeline)
             && attempt.write_vectors(&self.context, |part| rows.add_part(part)).await?
@@ -271,11 +280,15 @@ impl StageOutputs {
         Ok(batches)
     }
 
-    fn create_pipeline(&self, plan: &PlanRef, leaves: Vec<PlanRef>) -> Result<PlanRef> {
+    fn create_pipeline(
+        &self,
+        plan: &PlanRef,
+        leaves: Vec<PlanRef>,
+        batch_sizes: &BatchSizes,
+    ) -> Result<PlanRef> {
         let plan = &specialize_operators(Arc::clone(plan))?;
         let shared = self.load_leaves(list_leaves(plan, LeafScope::Stage))?;
-        let template =
-            Template::new(plan, shared, self.reservation.new_empty(), &BatchSizes::default())?;
+        let template = Template::new(plan, shared, self.reservation.new_empty(), batch_sizes)?;
         template.create_pipeline(leaves, true)
     }
 }
