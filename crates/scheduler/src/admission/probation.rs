@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use shoal_core::{Error, ErrorKind, QueryId};
 
 use super::late_budget::LateQuery;
-use super::queue::{CONTENTION_FACTOR, QueryQueue};
+use super::queue::{CONTENTION_FACTOR, MAX_WAIT_SHARE, QueryQueue};
 use crate::context::Context;
 use crate::message::QueryLabel;
 
@@ -59,6 +59,7 @@ pub(crate) struct Probation {
     earlier_paused_time: Duration,
     /// [`QueryQueue::arrival_count`] before the queries that were unfinished at the start, and this one.
     earlier_count: u64,
+    has_started_in_overload: bool,
 }
 
 impl Probation {
@@ -77,6 +78,7 @@ impl Probation {
                 + wait_time.unwrap_or_default(),
             earlier_paused_time: context.paused_time,
             earlier_count: queue.arrival_count - queue.count_queries() as u64 + 1,
+            has_started_in_overload: queue.is_overloaded(context.now),
         }
     }
 
@@ -107,6 +109,10 @@ impl Probation {
         let earlier_seconds =
             queue.sum_earlier_heavy_work(label, self.query_id, used_seconds + remaining_seconds);
         let wait_seconds = queue.measure_wait(context);
+        // The backlog that began an overload would keep even lookups from starting.
+        let is_in_backlog = !self.has_started_in_overload && queue.is_overloaded(context.now);
+        let last_start_share =
+            if is_in_backlog && !is_heavy { MAX_WAIT_SHARE } else { LAST_START_SHARE };
 
         // Heavy queries get the threads in their order, and only while the light ones are not behind.
         let queue_seconds = if is_half_done { 0.0 } else { earlier_seconds + wait_seconds };
@@ -116,7 +122,7 @@ impl Probation {
         let is_too_heavy = is_heavy
             && (exceeds_share || remaining_seconds + QUEUE_FACTOR * queue_seconds > slack_seconds);
         let is_overdue = slack_seconds <= 0.0
-            || is_waiting && !is_half_done && age_seconds > LAST_START_SHARE * objective_seconds;
+            || is_waiting && !is_half_done && age_seconds > last_start_share * objective_seconds;
         if !is_too_heavy && !is_overdue {
             return if run_time < MAX_PROBATION { Verdict::Continue } else { Verdict::Accept };
         }

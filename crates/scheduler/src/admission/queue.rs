@@ -20,7 +20,7 @@ use crate::options::DEFAULT_OBJECTIVE;
 use crate::peers::find_highest;
 
 /// A dashboard query starts if it would wait for the threads for under this share of the objective.
-const MAX_WAIT_SHARE: f64 = 0.45;
+pub(super) const MAX_WAIT_SHARE: f64 = 0.45;
 /// A dashboard query is heavy if it needs more than this share of the objective.
 const HEAVY_SHARE: f64 = 0.15;
 /// One that is known to need more than this share may be refused without a probation.

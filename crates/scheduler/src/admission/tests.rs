@@ -342,6 +342,15 @@ fn refusable_query_is_refused_at_once_in_a_lasting_overload() {
 }
 
 #[test]
+fn backlog_that_began_an_overload_is_refused_early() {
+    let mut node = TestNode::new();
+    let (probation, usage) = (node.start_probation(30), Usage { is_waiting: true, ..LIGHT });
+    assert_eq!(node.review_after(probation, 1400, usage), "continue");
+    node.queues[0].record_refusal(&node.context, None);
+    assert_eq!(node.review_after(probation, 0, usage), "53000");
+}
+
+#[test]
 fn keyed_lookup_starts_beside_one_heavy_query_of_its_shape() {
     let mut node = TestNode::new();
     node.fill_dashboard_queue(5);
