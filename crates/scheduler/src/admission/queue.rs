@@ -478,7 +478,10 @@ impl QueryQueue {
         let limit = self.max_latency_seconds;
         let is_tolerable =
             own_seconds < SMALL_ANALYST_QUERY_SECONDS || latency_seconds < 2.0 * limit;
-        let min_query_limit = if self.is_overloaded(now) { 1 } else { MIN_QUERY_LIMIT };
+        // Beside other dashboards, only a probation could keep that many from being late.
+        let is_final = self.class == WorkloadClass::Dashboard && !is_refusable;
+        let is_limited = self.is_overloaded(now) || is_final && self.is_shared(now);
+        let min_query_limit = if is_limited { 1 } else { MIN_QUERY_LIMIT };
         let mut planning_seconds =
             PLANNING_SECONDS * planning_count.saturating_sub(self.waiting.count_queries()) as f64;
         if self.class == WorkloadClass::Dashboard && self.is_overloaded(now) {

@@ -143,6 +143,15 @@ fn heavy_panels_do_not_accumulate_beside_other_dashboards() {
 }
 
 #[test]
+fn queries_without_a_probation_do_not_accumulate_beside_other_dashboards() {
+    let mut node = TestNode::new();
+    node.fill_dashboard_queue(5);
+    node.finish_dashboards_after(1);
+    node.context.now += Duration::from_secs(7);
+    assert_eq!(node.fill_dashboard_queue(300), 2);
+}
+
+#[test]
 fn estimates_alone_keep_no_refusable_query_from_starting() {
     let mut node = TestNode { is_refusable: true, ..TestNode::new() };
     assert!(node.fill_dashboard_queue(400) > 45);
