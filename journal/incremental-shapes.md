@@ -33,7 +33,21 @@ Key filters and key ranges are off in these plans, because they change with each
 
 ## Measurements
 
-MEASUREMENTS
+Measured, one run each, on one node of 6 exclusive cores, with the largest shipper and each panel's longest range. A viewer's bounds differ by up to 2 s, and nothing is committed.
+Figures are CPU ms, and the last refresh of each panel equalled its full run. The changes were built together, so the last column says which one a panel needs, by its plan.
+
+| Tuning panel | Full run | Refresh at `54bd82ca` | Refresh | Needs |
+|---|--:|--:|--:|---|
+| Sequence of a shipper's shipments | 1,119 | 1,382 | 69 | Neighbours, and `numeric` sums. With only the first, 1,454 on shared cores |
+| Stalled shipments, by `DISTINCT ON` | 301 | 366 | 20 | Kept rows, a join above a window, and the planner's rewrite |
+| Booking rate | 27 | 31 | 17 | Moving bounds |
+| Counts of carriers | 47 | 38 | **61** | A loss. Probably a semi join with the changing counts affects most rows |
+| Percentiles of charges | 190 | 58 | **92** | A loss: the join with its separated distinct count failed on wide rows. A stage now restarts then, which was not measured |
+
+Of the 12 panels with a timestamp bound, 5 cost at most 1/5 of a full run. The geometric mean is 1/4.7.
+
+On three nodes, the four panels of the bug's script cost 21 to 32 ms a refresh, against the tester's 300 to 600. Those with a `max` above `lag` had no refusal in 1,968 refreshes, and a p99 of 0.25 s.
+On shared cores, a `HAVING max(event_at) < bound` fell from 305 ms to 29 when bounds were also followed after a shuffle.
 
 ## What remains
 
@@ -44,4 +58,6 @@ MEASUREMENTS
 
 ## Planted bugs
 
-PLANTED
+`test_incremental_queries.py` gave a wrong answer for each of seven: an ignored change of a joined subquery, or of its NULL key; a row exactly at a bound; a bound after a shuffle;
+too few neighbours; first values without their cutoff; and a recomputed group that kept its old row. The NULL key went unnoticed at first, because the panel's condition held for all its rows.
+None was planted in the subtraction of variances and `numeric` sums, or in the spare top rows.

@@ -150,7 +150,7 @@ KEYED_PANELS = [
 SKEWED_PANELS = [
     "SELECT kind, count(*) FROM db.facts f JOIN (SELECT amount, min(id) first_id, count(*) n"
     f" {FACTS} GROUP BY 1) t ON f.amount IS NOT DISTINCT FROM t.amount"
-    " WHERE {range} AND id < first_id + n * 9 GROUP BY 1",
+    " WHERE {range} AND (id + first_id + n) % 2 = 0 GROUP BY 1",
     f"SELECT amount, kind, min(at), max(at), bit_xor(id) {FACTS} GROUP BY 1, 2",
     f"SELECT parcel / 50, parcel, min(at), bit_xor(id) {FACTS} AND parcel < 3000 GROUP BY 1, 2",
     f"SELECT kind, count(*) {FACTS} AND NOT EXISTS (SELECT FROM {TOTALS}"
