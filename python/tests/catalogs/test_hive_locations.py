@@ -5,6 +5,7 @@ A mock of Glue makes each change at a fixed point of the query.
 
 import json
 import shutil
+import threading
 import uuid
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
@@ -34,6 +35,7 @@ class Glue:
     partitions: list[dict] = field(default_factory=list)
     #: Called after each page of partitions is built.
     after_page: Callable[[], object] = lambda: None
+    table_lookup: threading.Event = field(default_factory=threading.Event)
 
     def create_reply(self, request, body: bytes) -> Reply:
         action, arguments = request.headers["x-amz-target"], json.loads(body)
@@ -43,12 +45,18 @@ class Glue:
             return 400, {}, b'{"__type": "EntityNotFoundException"}'
         elif action == "AWSGlue.GetTable":
             reply = {"Table": self.table}
+            self.table_lookup.set()
         else:
             end = int(arguments.get("NextToken", 0)) + PAGE_SIZE
             reply = {"Partitions": self.partitions[end - PAGE_SIZE : end]}
             reply |= {"NextToken": str(end)} if end < len(self.partitions) else {}
             self.after_page()
         return 200, {}, json.dumps(reply).encode()
+
+    def change_between_pages(self, change: Callable[[], object]) -> None:
+        """Waits for the next lookup, since a query on a predicted table lists during that."""
+        self.table_lookup.clear()
+        self.after_page = lambda: self.table_lookup.wait(60) and change()
 
     def define_table(self, url: str = "", parts: list | None = None, **fields) -> None:
         url = url or self.url
@@ -102,7 +110,7 @@ def glue(server, stand_in, request) -> Glue:
 def test_table_that_is_deleted_between_two_pages_fails(glue):
     glue.write_partitions(3)
     assert glue.list_ids() == [0, 1, 2]
-    glue.after_page = lambda: setattr(glue, "table", None)
+    glue.change_between_pages(lambda: setattr(glue, "table", None))
     with pytest.raises(SerializationFailure, match="dropped, renamed or replaced"):
         glue.list_ids()
 
@@ -111,7 +119,7 @@ def test_partitions_of_two_tables_of_one_name_are_not_combined(glue):
     glue.write_partitions(4)
     for part in range(4):
         glue.write_file(f"next/part={part}/a.parquet", 10 + part)
-    glue.after_page = lambda: glue.define_table(f"{glue.url}/next", list(range(4)))
+    glue.change_between_pages(lambda: glue.define_table(f"{glue.url}/next", list(range(4))))
     with pytest.raises(SerializationFailure, match="dropped, renamed or replaced"):
         glue.list_ids()
     assert glue.list_ids() == [10, 11, 12, 13]
