@@ -376,6 +376,22 @@ def test_windows_subqueries_and_bounds_cost_only_their_changed_keys(wallboard):
         assert wallboard.sum_metric(COMPUTED_ROWS) - row_count < LARGE_ROW_COUNT / 20, panel
 
 
+def test_changed_row_of_a_joined_window_affects_other_keys(wallboard):
+    panels = [
+        f"SELECT n % 7, count(*) FROM db.facts JOIN (SELECT key, {function} OVER ({window}) n"
+        " FROM db.routes) r ON key = amount WHERE {range} GROUP BY 1"
+        for function, window in [
+            ("row_number()", "ORDER BY target, key"),
+            ("lag(key)", "ORDER BY target, key"),
+            ("sum(key)", "PARTITION BY target ORDER BY key"),
+        ]
+    ]
+    wallboard.refresh_panels(panels)
+    for _ in range(2):
+        wallboard.lake.redirect_links("routes")
+        wallboard.refresh_panels(panels)
+
+
 def test_extremes_above_a_window_outlast_their_kept_values(wallboard):
     """More than the kept values leave the range, and the range then returns to them."""
     panel = f"SELECT min(at), max(at), min(id), max(id) FROM {LAST_ROWS} WHERE n < 3"

@@ -99,7 +99,7 @@ fn find_joined_table(
         let output_index = get_column_index(build_key)?;
         let is_supported = !Join::from_plan(operator)?.matches_nulls()
             && inputs[0].schema().field(output_index).data_type().is_signed_integer()
-            && list_operators(&inputs[0]).all(|it| it.children().len() < 2);
+            && list_operators(&inputs[0]).all(maps_rows_independently);
         let build = trace_scan_column(&inputs[0], output_index).filter(|_| is_supported)?;
         let (probe, probe_key_index) = trace_scan_column(&inputs[1], get_column_index(probe_key)?)?;
         let probe_table = lower_tables.iter().position(|table| table.has_scan(probe));
@@ -124,6 +124,15 @@ fn find_joined_table(
     Ok(Some(JoinedTable { scan, reader, plan, key_index, probe_table, probe_key_index }))
 }
 
+/// Returns whether `operator` has at most one input, and its output for each row is independent of the
+/// other rows. That does not hold for a window or a limit.
+fn maps_rows_independently(operator: &PlanRef) -> bool {
+    let is_row_operator = operator.is::<TableScanExec>()
+        || list_output_expressions(operator).is_some()
+        || keeps_columns(operator) && list_window_functions(operator).is_none();
+    is_row_operator && !has_limit(operator)
+}
+
 /// Returns whether `operator` has one input, and the rows and columns of that as its first columns.
 fn keeps_columns(operator: &PlanRef) -> bool {
     operator.is::<SortExec>() && !has_limit(operator)
@@ -132,7 +141,7 @@ fn keeps_columns(operator: &PlanRef) -> bool {
 }
 
 /// Follows a column to its scan, through filters, projections, windows and joins. An outer join may have
-/// replaced a value of its build side by NULL.
+/// replaced a value of its build side by NULL. Above a window, a row also depends on other rows of the scan.
 pub fn trace_scan_column(plan: &PlanRef, column_index: usize) -> Option<(&TableScanExec, usize)> {
     let (leaf, column_index) = trace_column(plan, column_index, false)?;
     Some((leaf.downcast_ref()?, column_index))
