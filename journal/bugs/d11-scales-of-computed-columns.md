@@ -9,7 +9,7 @@
 | Trino's dialect reads a temporary table's sum as `double` | The column is a `numeric` without a scale, which that dialect lacks | Fixed: it is the `decimal` that an Iceberg copy would have |
 | That dialect read `ARRAY[sum(n)]` of such a table or of a view as `1.8e125` (found by comparing neighbouring cases) | Trino's cast kernel took the bits of each element for a decimal | Fixed: the elements are converted first |
 
-**Tests.** The last four of `writes/test_temporary_numerics.py`.
+**Tests.** `test_default_of_lag_keeps_its_decimal_places` and the three after it in `writes/test_temporary_numerics.py`.
 
 **Cost.** Such a `lag` or `lead` of 10^18 or more needs a cast to be stored in Iceberg. In Trino's dialect, a temporary table's quotient or mean is a `decimal(38, 20)`,
 so the product of two is refused, as it is for an Iceberg table.

@@ -13,6 +13,8 @@ use crate::types::{FIELD_ID_KEY, Kind, MAX_TIME_PRECISION, NUMERIC, get_element_
 pub const WRITE_DEFAULT_KEY: &str = "shoal.write_default";
 /// The property of an Iceberg table that has the [`ColumnRule`] of each field ID, as a JSON object.
 pub const COLUMN_RULES_PROPERTY: &str = "shoal.column-rules";
+/// Followed by a sequence number, the property with the replaced rules of the snapshots up to that one.
+pub const EARLIER_RULES_PREFIX: &str = "shoal.column-rules.until-";
 pub(crate) const COLUMN_RULE_KEY: &str = "shoal.column_rule";
 
 /// The part of a declared type that Iceberg cannot store. That of an array applies to its elements.
@@ -21,7 +23,8 @@ pub(crate) const COLUMN_RULE_KEY: &str = "shoal.column_rule";
 pub enum ColumnRule {
     /// `time(p)` or `timestamp(p)`.
     TimePrecision(u64),
-    /// `char(n)`. Shoal stores a value without its trailing spaces. The length 0 stands for none.
+    /// `char(n)`. Shoal stores a value without its trailing spaces. With the length 0, which
+    /// stands for none, it stores them.
     CharLength(u64),
     /// `numeric` without a precision, declared or computed. Its stored scale was not the user's choice.
     UnconstrainedNumeric,

@@ -20,7 +20,9 @@ mod tables;
 mod templates;
 mod types;
 
-pub use column_rules::{COLUMN_RULES_PROPERTY, ColumnRule, WRITE_DEFAULT_KEY};
+pub use column_rules::{
+    COLUMN_RULES_PROPERTY, ColumnRule, EARLIER_RULES_PREFIX, WRITE_DEFAULT_KEY,
+};
 pub use context::{create_session_config, create_task_context};
 pub use dialects::Dialect;
 pub use optimize::{add_required_sorts, derive_trusted_ordering, unwrap_plan};

@@ -14,6 +14,7 @@ use shoal_ledger::{Ledger, Outcome, QueryHeader, StoreTime, WriteResolver, Writt
 use shoal_storage::Storage;
 
 use crate::Writer;
+use crate::columns::archive_column_rules;
 use crate::conflicts::check_history;
 use crate::manifests::{decode_manifest_list, decode_partitions};
 use crate::operators::{count_affected_rows, create_saved_result};
@@ -124,6 +125,7 @@ impl CommitEnvironment for Writer {
             snapshot.updates[0]["snapshot"]["summary"][KEY_RECORD_KEY] =
                 json!(key).to_string().into();
         }
+        archive_column_rules(metadata, &mut updates);
         updates.extend(snapshot.updates);
         Ok(PreparedChange { base, updates, urls: snapshot.urls, storage })
     }

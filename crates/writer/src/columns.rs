@@ -10,8 +10,8 @@ use shoal_commit::{FileLayout, RowChanges, RowClause};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_functions::decimals::NUMERIC;
 use shoal_sql::{
-    COLUMN_RULES_PROPERTY, ColumnRule, Dialect, RowClause as SqlClause, Session, TextConverter,
-    WRITE_DEFAULT_KEY, Write, WriteAction,
+    COLUMN_RULES_PROPERTY, ColumnRule, Dialect, EARLIER_RULES_PREFIX, RowClause as SqlClause,
+    Session, TextConverter, WRITE_DEFAULT_KEY, Write, WriteAction,
 };
 
 use crate::row_changes::LEADING_COLUMN_COUNT;
@@ -36,11 +36,13 @@ pub(crate) fn describe_input_columns(
 pub(crate) fn format_column_rules(schema: &Value, columns: &Fields) -> Option<String> {
     let rules = columns.iter().enumerate().filter_map(|(index, column)| {
         let declared = ColumnRule::from_field(column);
-        let is_computed = match column.data_type() {
+        let mut scalar_type = column.data_type();
+        while let DataType::List(element) = scalar_type {
+            scalar_type = element.data_type();
+        }
+        let is_computed = match scalar_type {
             _ if declared == Some(ColumnRule::FixedScale(true)) => false,
             DataType::Decimal128(..) => !has_fixed_scale(column),
-            // A transaction's temporary table has such an array.
-            DataType::List(element) => *element.data_type() == NUMERIC,
             other => *other == NUMERIC,
         };
         let declared = declared.filter(|it| !matches!(it, ColumnRule::FixedScale(_)));
@@ -48,6 +50,17 @@ pub(crate) fn format_column_rules(schema: &Value, columns: &Fields) -> Option<St
         Some((schema["fields"][index]["id"].to_string(), json!(declared.or(computed)?)))
     });
     Some(Map::from_iter(rules)).filter(|it| !it.is_empty()).map(|it| Value::from(it).to_string())
+}
+
+/// If `updates` replace the [`COLUMN_RULES_PROPERTY`] of `metadata`, keeps its value for the existing snapshots.
+pub(crate) fn archive_column_rules(metadata: &Value, updates: &mut [Value]) {
+    let previous = metadata["properties"][COLUMN_RULES_PROPERTY].as_str().unwrap_or("{}");
+    for update in updates {
+        if update["updates"][COLUMN_RULES_PROPERTY].as_str().is_some_and(|it| it != previous) {
+            let key = format!("{EARLIER_RULES_PREFIX}{}", metadata["last-sequence-number"]);
+            update["updates"][key] = previous.into();
+        }
+    }
 }
 
 /// Returns `row_count` copies of the value that `field` gets if a write omits it.

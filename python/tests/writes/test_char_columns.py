@@ -2,6 +2,8 @@
 
 import pyarrow as pa
 import pytest
+from psycopg.errors import DataError
+from pyiceberg.types import IntegerType
 
 from writes.test_temporary_objects import fetch_rows
 
@@ -27,6 +29,12 @@ def connection(cluster, request):
         ("c = s", [True, False, None]),
         ("c = v AND c = ANY(ARRAY[v]) AND c = 'a '::varchar", [True, True, None]),
         ("v IN (SELECT d FROM t)", [True, True, None]),
+        ("s IN (d, 'a ')", [True, True, None]),
+        ("v NOT IN (d, 'a')", [False, True, None]),
+        ("c IN ('a '::text, 'b')", [True, True, None]),
+        ("v IN ('a'::char(3), 'b')", [True, False, None]),
+        ("CASE s WHEN d THEN 1 WHEN 'a ' THEN 2 END", [1, 2, None]),
+        ("CASE v WHEN 'a' THEN 1 WHEN c THEN 2 END", [1, 2, None]),
         ("c LIKE 'a__' AND c !~ 'a$'", [True, True, None]),
         (
             "concat(length(d), octet_length(d), d || '.', d)",
@@ -75,3 +83,41 @@ def test_padded_values_of_another_writer_are_matched_grouped_and_pruned(cluster)
         assert fetch_rows(connection, sql) == [("a  ", 3)]
         plan = str(fetch_rows(connection, f"EXPLAIN {sql}"))
         assert "files=2 of 3" in plan
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT max(c) AS x FROM t",
+        "SELECT lag(c) OVER (ORDER BY id) AS x FROM t WHERE id < 3",
+        "SELECT CASE WHEN id = 1 THEN c END AS x FROM t",
+        "SELECT c AS x FROM t WHERE id = 1 UNION ALL SELECT NULL",
+    ],
+)
+@pytest.mark.parametrize("table", ["db.computed", "pg_temp.computed"])
+def test_computed_column_has_no_length(connection, query, table):
+    connection.execute(f"CREATE OR REPLACE TABLE {table} AS {query}")
+    connection.execute(f"INSERT INTO {table} VALUES ('abcd'), ('a ')")
+    connection.execute(f"INSERT INTO {table} SELECT d FROM t WHERE id = 1")
+    rows = fetch_rows(connection, f"SELECT x FROM {table} WHERE x IN ('a', 'abcd')")
+    assert sorted(it for (it,) in rows) == ["a ", "a  ", "a    ", "abcd"]
+
+
+def test_choice_among_equal_lengths_keeps_the_length(connection):
+    connection.execute("CREATE OR REPLACE TABLE db.chosen AS SELECT coalesce(c, c) FROM t")
+    with pytest.raises(DataError, match="too long"):
+        connection.execute("INSERT INTO db.chosen VALUES ('abcd')")
+
+
+def test_snapshot_keeps_the_types_of_its_time(cluster):
+    with cluster.connect() as connection:
+        queries = []
+        for type_name in ["text", "char(3)", "char(4)", "text"]:
+            sql = f"CREATE OR REPLACE TABLE db.history AS SELECT 'a '::{type_name} AS c"
+            connection.execute(sql)
+            snapshot_id = cluster.load_table("db.history").current_snapshot().snapshot_id
+            queries.append(f"SELECT c, c = 'a' FROM db.history FOR VERSION AS OF {snapshot_id}")
+        with cluster.load_table("db.history").update_schema() as update:
+            update.add_column("added", IntegerType())
+        rows = [fetch_rows(connection, sql)[0] for sql in queries]
+        assert rows == [("a ", False), ("a  ", True), ("a   ", True), ("a ", False)]

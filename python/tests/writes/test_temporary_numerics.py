@@ -3,6 +3,7 @@
 from decimal import Decimal
 
 import pytest
+from psycopg.errors import NumericValueOutOfRange
 
 from writes.test_temporary_objects import fetch_rows
 
@@ -87,3 +88,30 @@ def test_cast_after_a_wildcard_fixes_the_scale(connection):
     )
     connection.execute("INSERT INTO db.cast_last VALUES (2, 12.345)")
     assert fetch_rows(connection, "SELECT max(price) FROM db.cast_last") == [(Decimal("12.35"),)]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "TABLE db.summed",
+        "SELECT m, ARRAY[m] AS a FROM db.summed, LATERAL (SELECT n AS m) l",
+    ],
+)
+def test_copy_of_a_computed_column_does_not_round(connection, query):
+    sql = "SELECT sum(n) AS n, ARRAY[sum(n)] AS a FROM (VALUES (1::bigint)) v (n)"
+    connection.execute(f"CREATE OR REPLACE TABLE db.summed AS {sql}")
+    connection.execute(f"CREATE OR REPLACE TABLE db.sum_copy AS {query}")
+    for row in ["(1.5, NULL)", "(NULL, ARRAY[1.5])"]:
+        with pytest.raises(NumericValueOutOfRange):
+            connection.execute(f"INSERT INTO db.sum_copy VALUES {row}")
+    connection.execute(f"CREATE TEMP TABLE t AS {query}")
+    connection.execute("INSERT INTO t VALUES (1.5, ARRAY[1.5])")
+    assert fetch_rows(connection, "TABLE t ORDER BY 1") == [(1, [1]), (1.5, [1.5])]
+
+
+@pytest.mark.parametrize("table", ["db.price_arrays", "pg_temp.t"])
+def test_array_of_one_declared_type_fixes_the_scale(connection, table):
+    sql = "SELECT ARRAY[n, 2::numeric(9, 2)] AS a FROM (VALUES (1::numeric(9, 2))) v (n)"
+    connection.execute(f"CREATE TABLE {table} AS {sql}")
+    connection.execute(f"INSERT INTO {table} VALUES (ARRAY[12.345])")
+    assert fetch_rows(connection, f"SELECT max(a[1]) FROM {table}") == [(Decimal("12.35"),)]

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use shoal_core::{Error, ErrorKind, Result, TableVersion};
 use shoal_scan::{MappedField, contains_field_id, get_field_id};
-use shoal_sql::COLUMN_RULES_PROPERTY;
+use shoal_sql::{COLUMN_RULES_PROPERTY, EARLIER_RULES_PREFIX};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 use super::history::OmittedHistory;
@@ -125,6 +125,8 @@ pub(crate) struct TableMetadata {
     pub(super) directories: Vec<String>,
     pub(super) schemas: BTreeMap<i32, TableSchema>,
     pub(super) current_schema_id: i32,
+    /// Each value of [`COLUMN_RULES_PROPERTY`], by the last sequence number that it applies to.
+    pub(super) column_rules: BTreeMap<i64, String>,
     pub(super) partition_specs: Vec<PartitionSpec>,
     pub(super) current_snapshot_id: Option<i64>,
     /// With `omitted_history`, only those of `refs`.
@@ -179,11 +181,14 @@ impl TableMetadata {
         let legacy_spec =
             document.partition_spec.map(|fields| PartitionSpec { spec_id: 0, fields });
         let snapshots = document.snapshots.into_iter().flatten();
-        let mut schemas = convert_schemas(&schemas);
-        let rules = properties.get(COLUMN_RULES_PROPERTY).and_then(|it| it.as_str());
-        if let Some((schema, rules)) = schemas.get_mut(&current_schema_id).zip(rules) {
-            schema.attach_rules(rules);
-        }
+        let schemas = convert_schemas(&schemas);
+        let column_rules = properties.iter().filter_map(|(key, rules)| {
+            let last_sequence_number = match key.as_str() {
+                COLUMN_RULES_PROPERTY => i64::MAX,
+                _ => key.strip_prefix(EARLIER_RULES_PREFIX)?.parse().ok()?,
+            };
+            Some((last_sequence_number, rules.as_str()?.to_owned()))
+        });
         let name_mapping_conflict = (schemas.get(&current_schema_id))
             .and_then(|schema| find_mapping_conflict(&name_mapping, schema.arrow_schema.fields()));
         // Java writes -1 for a table that has no snapshot.
@@ -205,6 +210,7 @@ impl TableMetadata {
             directories: document.location.into_iter().chain(data_path.map(String::from)).collect(),
             schemas,
             current_schema_id,
+            column_rules: column_rules.collect(),
             partition_specs: document.partition_specs.unwrap_or(Vec::from_iter(legacy_spec)),
             current_snapshot_id,
             refs,
@@ -338,12 +344,17 @@ impl TableMetadata {
     }
 
     /// Returns the schema that `version` is read with.
-    pub(crate) fn select_schema(&self, version: &TableVersion) -> Result<&TableSchema> {
+    pub(crate) fn select_schema(&self, version: &TableVersion) -> Result<TableSchema> {
         let snapshot = self.select_snapshot(version)?.filter(|_| !self.is_branch(version));
         let schema_id = snapshot.and_then(|it| it.schema_id).unwrap_or(self.current_schema_id);
         let create_error =
             || create_corrupt_error(&self.url, format!("no schema has ID {schema_id}"));
-        self.schemas.get(&schema_id).ok_or_else(create_error)
+        let mut schema = self.schemas.get(&schema_id).ok_or_else(create_error)?.clone();
+        let sequence_number = snapshot.map_or(i64::MAX, |it| it.sequence_number.unwrap_or(0));
+        if let Some((_, rules)) = self.column_rules.range(sequence_number..).next() {
+            schema.attach_rules(rules);
+        }
+        Ok(schema)
     }
 
     /// Returns the top-level column that holds the field `field_id`, and its schema: `preferred`,

@@ -122,11 +122,10 @@ pub(crate) struct TableSchema {
 }
 
 impl TableSchema {
-    /// Gives `query_schema` the `rules` of the table's properties, except those of `numeric`, which
-    /// queries read as its stored decimal.
+    /// Gives `query_schema` the `rules` of the table's properties.
     pub(super) fn attach_rules(&mut self, rules: &str) {
         let fields = self.query_schema.fields();
-        let fields = ColumnRule::attach_all(fields, rules, |it| !it.is_numeric());
+        let fields = ColumnRule::attach_all(fields, rules, |_| true);
         self.query_schema = Arc::new(Schema::new(fields));
     }
 

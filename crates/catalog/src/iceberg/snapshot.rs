@@ -62,7 +62,7 @@ impl PinnedSnapshot {
             _ => Arc::clone(cache.complete_metadata(&metadata).await?),
         };
         let version = &cache.resolve_time(&metadata, version).await?;
-        let schema = metadata.select_schema(version)?.clone();
+        let schema = metadata.select_schema(version)?;
         let snapshot = match metadata.select_snapshot(version)? {
             Some(it) => Some((it.snapshot_id, cache.load_manifest_list(&metadata, it).await?)),
             None => None,

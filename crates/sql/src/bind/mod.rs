@@ -54,7 +54,7 @@ use self::trino::{Environment, rewrite_filtered_lookups};
 use crate::dialects::Dialect;
 use crate::optimize::project_volatile_calls;
 use crate::tables::TableSources;
-use crate::types::{Bound, Typer};
+use crate::types::{Bound, CharType, Typer};
 use crate::{ColumnRule, Query, WriteAction};
 
 /// Binds one statement.
@@ -145,17 +145,22 @@ impl<'a> Binder<'a> {
             column.name = format!("_col{index}");
         }
         for column in &mut query.columns {
-            let length = column.value.get_char_type().and_then(|it| it.length);
+            let char_rule = column.value.get_char_type().and_then(CharType::derive_column_rule);
             let other_rule = column.rule.filter(|it| !matches!(it, ColumnRule::CharLength(_)));
-            column.rule = length.map(ColumnRule::CharLength).or(other_rule);
+            column.rule = char_rule.or(other_rule);
         }
-        let convert = |value: Bound| match is_written {
-            true => self
-                .typer
-                .convert_result_column(self.typer.convert_written_time(value.trim_char()?)?),
-            false => self.typer.convert_result_column(value),
+        let convert = |(mut value, column): (Bound, &OutputColumn)| {
+            if is_written {
+                // A column without a length cannot restore the padding.
+                if column.rule != Some(ColumnRule::CharLength(0)) {
+                    value = value.trim_char()?;
+                }
+                value = self.typer.convert_written_time(value)?;
+            }
+            self.typer.convert_result_column(value)
         };
-        let values = query.list_values().into_iter().map(convert).try_collect()?;
+        let values = query.list_values().into_iter().zip(&query.columns);
+        let values = values.map(convert).try_collect()?;
         self.project_query(query, values)
     }
 

@@ -7,6 +7,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use datafusion::sql::sqlparser::ast::{
     self, Select, SelectItem, SelectItemQualifiedWildcardKind, WildcardAdditionalOptions,
 };
+use itertools::Itertools;
 use shoal_core::ErrorKind;
 use shoal_functions::error::wrap_error;
 
@@ -116,6 +117,10 @@ impl Binder<'_> {
                 let column = self.bind_scalar_subquery(query)?;
                 (column.value, column.rule)
             }
+            ast::Expr::Array(array) if self.typer.dialect == Dialect::Postgres => {
+                let value = self.bind_expr(expr)?;
+                (value, Some(ColumnRule::FixedScale(self.has_one_declared_scale(&array.elem))))
+            }
             _ => {
                 let value = self.bind_expr(expr)?;
                 let rule = self.find_column_rule(expr, &value);
@@ -125,14 +130,36 @@ impl Binder<'_> {
         Ok(OutputColumn { rule, ..OutputColumn::new(name, value) })
     }
 
+    /// Returns whether all `elements` of an array are references or casts of one `numeric(p, s)`.
+    fn has_one_declared_scale(&mut self, elements: &[ast::Expr]) -> bool {
+        let is_fixed = |rule| rule == Some(ColumnRule::FixedScale(true));
+        let mut types = elements.iter().map(|element| match skip_parentheses(element) {
+            ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_) => {
+                let value = self.bind_expr(element).ok()?;
+                is_fixed(self.find_column_rule(element, &value)).then(|| value.get_type().clone())
+            }
+            ast::Expr::Cast { data_type, .. }
+                if is_fixed(ColumnRule::from_type_name(data_type)) =>
+            {
+                self.typer.resolve_type_name(data_type).ok()
+            }
+            _ => None,
+        });
+        types.all_equal_value().is_ok_and(|it| it.is_some())
+    }
+
     /// Returns the rule of the column that `expr` computes as `value`. Only a cast declares one, and only
     /// a reference passes it on.
     pub(super) fn find_column_rule(&self, expr: &ast::Expr, value: &Bound) -> Option<ColumnRule> {
         match skip_parentheses(expr) {
             _ if self.typer.dialect != Dialect::Postgres => None,
             ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_) => {
-                let mut columns = self.get_scope().items.iter().flat_map(|it| &it.columns);
-                columns.find(|it| it.value.expr == value.expr)?.rule
+                let reference = match &value.expr {
+                    Expr::OuterReferenceColumn(_, column) => &Expr::Column(column.clone()),
+                    other => other,
+                };
+                let items = self.scopes.iter().rev().flat_map(|it| &it.items);
+                items.flat_map(|it| &it.columns).find(|it| it.value.expr == *reference)?.rule
             }
             ast::Expr::Cast { expr, data_type, .. } => {
                 let is_null =

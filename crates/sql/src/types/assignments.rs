@@ -51,7 +51,10 @@ impl Typer {
     }
 
     pub(super) fn convert_for_column(&self, value: Bound, column: &Field) -> Result<Bound> {
-        let value = value.trim_char()?;
+        let value = match ColumnRule::from_field(column) {
+            Some(ColumnRule::CharLength(0)) => self.pad_char(value)?,
+            _ => value.trim_char()?,
+        };
         match self.dialect {
             Dialect::Postgres | Dialect::Spark => self.apply_assignment_cast(value, column),
             Dialect::Trino => self.apply_trino_cast(value, column),
@@ -130,11 +133,12 @@ fn apply_rule(value: Bound, rule: ColumnRule, column_name: &str) -> Result<Bound
             map_elements(value, |element| apply_rule(element, rule, column_name))
         }
         ColumnRule::TimePrecision(precision) => round_fraction(value, precision),
-        ColumnRule::CharLength(length) => {
+        ColumnRule::CharLength(length @ 1..) => {
             let arguments = [value.expr, lit(length.to_string()), lit(column_name)];
             call_kernel(characters::CHECK_LENGTH, arguments, &TEXT)
         }
-        ColumnRule::UnconstrainedNumeric
+        ColumnRule::CharLength(0)
+        | ColumnRule::UnconstrainedNumeric
         | ColumnRule::FixedScale(_)
         | ColumnRule::Jsonb
         | ColumnRule::Varchar => Ok(value),

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use shoal_functions::characters::{PAD_SPACES, PADDED_KEY, TRIM_SPACES};
 
 use super::arrays::map_scalars;
-use super::{AggregateCall, Bound, Kind, Modifier, SqlType, TEXT, Typer, call_kernel};
+use super::{AggregateCall, Bound, Kind, Modifier, SqlType, TEXT, Typer, call_kernel, is_constant};
 use crate::ColumnRule;
 use crate::dialects::Dialect;
 
@@ -36,6 +36,8 @@ pub(crate) struct CharType {
     pub(crate) is_trimmed: bool,
     /// Whether it is from a Hive or Delta table, and so ignores the trailing spaces of `text` too.
     pub(crate) is_foreign: bool,
+    /// Whether PostgreSQL's type has `length`, which then limits a new table's column. `max` drops it.
+    pub(crate) has_typmod: bool,
 }
 
 impl CharType {
@@ -46,9 +48,10 @@ impl CharType {
                 length: Some(length).filter(|it| *it > 0),
                 is_trimmed: false,
                 is_foreign: false,
+                has_typmod: true,
             }),
             _ if field.metadata().contains_key(PADDED_KEY) => {
-                Some(Self { length: None, is_trimmed: true, is_foreign: true })
+                Some(Self { length: None, is_trimmed: true, is_foreign: true, has_typmod: false })
             }
             _ => None,
         }
@@ -58,19 +61,28 @@ impl CharType {
     pub(super) fn find_common(values: &[&Bound]) -> Option<Self> {
         let is_null = |it: &Bound| it.expr.as_literal().is_some_and(ScalarValue::is_null);
         let first = values.iter().find(|it| !it.is_unknown())?.get_char_type()?;
+        let has_typmod = values.iter().all(|it| it.get_char_type().is_some_and(|it| it.has_typmod));
+        let first = Self { has_typmod, ..first };
         let others = values.iter().filter(|it| it.get_char_type().is_some() || !is_null(it));
         Some(others.fold(first, |common, value| match value.get_char_type() {
             Some(other) if other.length == common.length => Self {
-                length: common.length,
                 is_trimmed: common.is_trimmed && other.is_trimmed,
                 is_foreign: common.is_foreign || other.is_foreign,
+                ..common
             },
             other => Self {
                 length: None,
                 is_trimmed: false,
                 is_foreign: common.is_foreign || other.is_some_and(|it| it.is_foreign),
+                has_typmod: false,
             },
         }))
+    }
+
+    /// Returns the rule of a new table's column of this type. A foreign one becomes `text`.
+    pub(crate) fn derive_column_rule(self) -> Option<ColumnRule> {
+        let length = self.length.filter(|_| self.has_typmod).unwrap_or_default();
+        (!self.is_foreign).then_some(ColumnRule::CharLength(length))
     }
 }
 
@@ -155,7 +167,31 @@ impl Bound {
     }
 }
 
+/// Returns whether only some of the comparisons of `subject` with each of `items` have a `char(n)` operand.
+/// They then cannot share their keys.
+pub(super) fn has_mixed_padding(subject: &Bound, items: &[Bound]) -> bool {
+    subject.get_char_type().is_none()
+        && !items.iter().map(|it| it.get_char_type().is_some()).all_equal()
+}
+
 impl Typer {
+    /// Converts the constants of `value IN (list)` as PostgreSQL does: if there are several, they take the
+    /// text type of `value`.
+    pub(crate) fn convert_char_constants(&self, value: &Bound, list: &mut [Bound]) -> Result<()> {
+        let constants =
+            list.iter_mut().filter(|it| it.is_unknown() || is_constant(&it.expr)).collect_vec();
+        if constants.len() > 1 && value.get_kind() == Kind::Text && !value.is_unknown() {
+            for item in constants {
+                *item = match value.get_char_type() {
+                    Some(_) => item.clone().trim_spaces()?,
+                    None if self.is_parameter_value(value) => continue,
+                    None => item.clone().trim_char()?,
+                };
+            }
+        }
+        Ok(())
+    }
+
     /// Converts a `char(n)` to text with its padding. Trino's and Spark's dialects have no such type, and
     /// get no padding.
     pub(crate) fn pad_char(&self, value: Bound) -> Result<Bound> {
@@ -191,8 +227,10 @@ impl Typer {
             _ => Vec::new(),
         };
         // `DISTINCT` compares the bytes of the values.
-        let char_type = CharType::find_common(&values.iter().map(|it| &**it).collect_vec())
-            .map(|it| CharType { is_trimmed: it.is_trimmed || call.is_distinct, ..it });
+        let char_type =
+            CharType::find_common(&values.iter().map(|it| &**it).collect_vec()).map(|it| {
+                CharType { is_trimmed: it.is_trimmed || call.is_distinct, has_typmod: false, ..it }
+            });
         if let Some(char_type) = char_type {
             for value in &mut values {
                 **value = self.convert_to_char(value.clone(), char_type)?;

@@ -14,6 +14,7 @@ use shoal_functions::value_set::{ValueSet, create_in_list};
 use shoal_functions::{IDENTITY, datetime, floats, lists};
 
 use super::arrays::map_elements;
+use super::chars::has_mixed_padding;
 use super::common_type::Purpose;
 use super::keys::extract_key;
 use super::{
@@ -124,6 +125,12 @@ impl Typer {
         mut list: Vec<Bound>,
         is_negated: bool,
     ) -> Result<Expr> {
+        if has_mixed_padding(&value, &list) {
+            let (chars, others) = list.into_iter().partition(|it| it.get_char_type().is_some());
+            let test = self.bind_in_list(value.clone(), chars, is_negated)?;
+            let other_test = self.bind_in_list(value, others, is_negated)?;
+            return Ok(if is_negated { test.and(other_test) } else { test.or(other_test) });
+        }
         // Several constants become an array of their common type with the value, which keeps its own.
         // PostgreSQL compares any other item by `=`.
         if list.iter().chain([&value]).any(|it| *it.get_type() == DataType::Float32) {

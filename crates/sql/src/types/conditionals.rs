@@ -6,10 +6,11 @@ use datafusion::logical_expr::{Case, Expr, Operator, lit, try_cast};
 use itertools::Itertools;
 use shoal_functions::{floats, lazy_coalesce};
 
+use super::chars::has_mixed_padding;
 use super::keys::{decode_ordered, encode_ordered, has_comparison_key};
 use super::{
-    Bound, Kind, SqlType, Typer, call_builtin, call_kernel, create_case, create_unsupported_error,
-    list_exprs,
+    Bound, CharType, Kind, SqlType, Typer, call_builtin, call_kernel, create_case,
+    create_unsupported_error, list_exprs,
 };
 
 /// DataFusion plans this many levels of `CASE` and `coalesce` in a time that doubles with each.
@@ -30,6 +31,15 @@ impl Typer {
             if subject.is_unknown() && conditions.iter().any(|it| it.get_char_type().is_some()) {
                 subject = self.resolve_unknown(subject)?;
             }
+            if has_mixed_padding(&subject, &conditions) {
+                // A volatile subject must be evaluated once, so it is compared as `text`.
+                if !subject.expr.is_volatile() {
+                    let compare = |it| self.bind_comparison(subject.clone(), Operator::Eq, it);
+                    let tests = conditions.into_iter().map(compare).try_collect()?;
+                    return self.bind_case(None, tests, results);
+                }
+                conditions = conditions.into_iter().map(Bound::trim_char).try_collect()?;
+            }
             conditions.push(subject);
             conditions = self.unify_for_comparison(conditions)?;
             for key in conditions.iter_mut().filter(|it| floats::contains_floats(it.get_type())) {
@@ -45,7 +55,11 @@ impl Typer {
         if values.len() > conditions.len() && values.iter().any(|it| it.get_char_type().is_some()) {
             values.rotate_right(1);
         }
-        let sql_type = self.find_common_type(&values, "CASE")?;
+        let mut sql_type = self.find_common_type(&values, "CASE")?;
+        if values.len() == conditions.len() {
+            let char_type = sql_type.get_char_type().map(|it| CharType { has_typmod: false, ..it });
+            sql_type = sql_type.with_char_type(char_type);
+        }
         let results: Vec<_> =
             results.into_iter().map(|it| self.convert_to_common(it, &sql_type)).try_collect()?;
         let mut results =

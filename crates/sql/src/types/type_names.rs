@@ -103,8 +103,12 @@ impl Typer {
                 let length = get_length(length).unwrap_or(1);
                 let text =
                     call_function("rtrim", vec![truncate(characters::TRUNCATE, value, length)?])?;
-                let char_type =
-                    CharType { length: Some(length), is_trimmed: true, is_foreign: false };
+                let char_type = CharType {
+                    length: Some(length),
+                    is_trimmed: true,
+                    is_foreign: false,
+                    has_typmod: true,
+                };
                 Ok(text.with_char_type(Some(char_type).filter(|_| !self.is_in_catalog_query)))
             }
             &(Name::Interval { precision: Some(precision @ ..MAX_TIME_PRECISION), .. }

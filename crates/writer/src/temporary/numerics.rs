@@ -45,6 +45,7 @@ pub(crate) fn has_fixed_scale(field: &Field) -> bool {
     let has_key = |key| field.metadata().contains_key(key);
     match ColumnRule::from_field(field) {
         Some(ColumnRule::FixedScale(is_fixed)) => is_fixed,
+        Some(ColumnRule::UnconstrainedNumeric) => false,
         // In Trino's dialect, every decimal has a scale.
         _ => [PARQUET_FIELD_ID_META_KEY, FIXED_SCALE_KEY, TYPE_KEY].into_iter().any(has_key),
     }

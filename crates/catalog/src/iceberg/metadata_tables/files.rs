@@ -52,7 +52,7 @@ impl SnapshotFiles {
         cache: Arc<ManifestCache>,
     ) -> Result<Arc<Self>> {
         let version = &cache.resolve_time(&metadata, version).await?;
-        let table_schema = metadata.select_schema(version)?.clone();
+        let table_schema = metadata.select_schema(version)?;
         let manifests = match metadata.select_snapshot(version)? {
             Some(it) => cache.load_manifest_list(&metadata, it).await?.manifests.clone(),
             None => Vec::new(),

@@ -133,7 +133,8 @@ impl Binder<'_> {
                 self.typer.bind_packed_list(self.convert_to_value(value)?, json)?
             }
             Operand::Value(value) => {
-                let list = self.bind_exprs(list)?;
+                let mut list = self.bind_exprs(list)?;
+                self.typer.convert_char_constants(&value, &mut list)?;
                 return self.typer.bind_in_list(value, list, is_negated);
             }
             row => {
