@@ -20,7 +20,9 @@ use datafusion_proto::physical_plan::DefaultPhysicalExtensionCodec;
 use datafusion_proto::physical_plan::to_proto::serialize_physical_expr;
 use prost::Message;
 use shoal_core::TestSwitch;
+use shoal_functions::fallibility::can_physical_expr_fail;
 use shoal_functions::monotonicity::Disorder;
+use shoal_functions::strings::CONCATENATE;
 use shoal_vector::{Codes, Values, Vector};
 
 use crate::cache::compute_hash;
@@ -59,6 +61,8 @@ pub struct RowExpression {
     step_disorder: Option<Disorder>,
     /// An equivalent expression that [`evaluate_integers`] may support.
     integer_form: Option<PhysicalExprRef>,
+    /// It must not be evaluated for values that no row has, or that a `CASE` excludes.
+    has_unbounded_call: bool,
     is_splittable: bool,
     split_form: OnceLock<Option<Box<SplitExpression>>>,
 }
@@ -75,7 +79,7 @@ struct SplitExpression {
 }
 
 impl SplitExpression {
-    /// Returns `None` if all parts would be columns.
+    /// Returns `None` if all parts would be columns, or if one has an unbounded call.
     fn new(expression: &PhysicalExprRef, schema: &Schema) -> Option<Box<Self>> {
         let (mut parts, mut fields) = (Vec::<PhysicalExprRef>::new(), Vec::new());
         let mut replace_part = |node: PhysicalExprRef| {
@@ -95,6 +99,7 @@ impl SplitExpression {
         let root = expression.clone().map_children(|it| it.transform_down(&mut replace_part));
         let root = root.ok().filter(|_| !parts.iter().all(|part| part.is::<Column>()))?.data;
         let parts = parts.iter().map(|part| RowExpression::new(part, schema.fields()).ok());
+        let parts = parts.map(|part| part.filter(|it| !it.has_unbounded_call));
         let parts = parts.collect::<Option<_>>()?;
         Some(Box::new(Self { parts, root: RowExpression::new(&root, &fields).ok()? }))
     }
@@ -112,6 +117,16 @@ impl SplitExpression {
         let parts = self.parts.iter().map(|part| evaluate_part(part, inputs));
         evaluate_part(&self.root, &parts.collect::<Option<Vec<_>>>()?)
     }
+}
+
+/// Returns whether `node` may return a string or an array much larger than its arguments, as `lpad` does.
+fn is_unbounded_call(node: &PhysicalExprRef, schema: &Schema) -> bool {
+    node.downcast_ref::<ScalarFunctionExpr>().is_some_and(|call| {
+        let data_type = call.return_type();
+        !(data_type.is_primitive() || *data_type == DataType::Boolean)
+            && call.name() != CONCATENATE.get_name()
+            && can_physical_expr_fail(node, schema)
+    })
 }
 
 impl RowExpression {
@@ -138,12 +153,14 @@ impl RowExpression {
         let (expression, split_form) = (renumbered.data, OnceLock::new());
         let integer_form =
             Some(use_fixed_comparisons(&expression, &schema)).filter(has_integer_nodes);
+        let has_unbounded_call = expression.exists(|node| Ok(is_unbounded_call(node, &schema)))?;
         Ok(Self {
             expression,
             schema,
             input_indices,
             step_disorder,
             integer_form,
+            has_unbounded_call,
             is_splittable,
             split_form,
         })
@@ -223,7 +240,7 @@ impl RowExpression {
                 .as_ref()?
                 .evaluate(inputs, row_count)
         };
-        (inputs.len() > 1)
+        (inputs.len() > 1 && !self.has_unbounded_call)
             .then(|| evaluate_combinations(inputs, row_count, evaluate_domains))
             .flatten()
             .or_else(evaluate_integer_form)

@@ -8,7 +8,8 @@ import psycopg
 import pyarrow as pa
 import pytest
 
-from support.local_nodes import LocalNodes, connect_postgres, make_distinct
+from memory.test_request_memory import measure_memory_mib
+from support.local_nodes import LocalNodes, connect_postgres, make_distinct, run_query
 
 ROW_COUNT = 50_000
 OWNER_COUNT = 3000
@@ -256,3 +257,29 @@ def test_quotients_and_their_sum(engines, dividend, divisor):
     ]
     (actual,) = connection.execute(f"SELECT sum({dividend} / {divisor}) FROM {source}").fetchone()
     assert actual.as_tuple() == total.as_tuple()
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "CASE WHEN id < 10 THEN lpad(code, id, '0') = '00c4' ELSE id = 77 END",
+        # No row has both a `padding` and a `width` of 1.
+        "lpad(padding, 4 + width * 250000, '0') = '00c4'",
+    ],
+    ids=["case-branch", "absent-combination"],
+)
+def test_long_strings_are_built_only_for_their_rows(binary_directory, tmp_path, condition):
+    ids = range(60_000)
+    columns = {
+        "id": pa.array(ids, pa.int32()),
+        "code": [f"c{it % 50}" for it in ids],
+        "padding": [f"{it % 1000}" if it > 2 else ["c4", "c4", None][it] for it in ids],
+        "width": pa.array([int(it == 2) for it in ids], pa.int32()),
+    }
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        nodes.write_table("db.codes", columns)
+        node = nodes.start_node()
+        run_query(node, "SELECT max(code) FROM db.codes WHERE id % 7 = 1")
+        baseline_mib = measure_memory_mib(node, "VmHWM")
+        assert run_query(node, f"SELECT count(*) FROM db.codes WHERE {condition}") == [(2,)]
+        assert measure_memory_mib(node, "VmHWM") - baseline_mib < 64

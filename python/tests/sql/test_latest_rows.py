@@ -165,3 +165,33 @@ def test_condition_is_evaluated_only_for_the_rows_of_distinct_on(connection):
     sql = """SELECT count(*) FROM (SELECT DISTINCT ON (k) * FROM (VALUES (1, 0), (1, 1), (2, 1))
     t(k, v) ORDER BY k, v DESC) t WHERE 1 / v = 1"""
     assert connection.execute(sql).fetchall() == [(2,)]
+
+
+def test_pruning_by_join_keys_leaves_no_partial_group(tmp_path):
+    # Forced rewrites would filter the keys, so the table must be large enough for default pruning.
+    key_count, keys_per_file = 256_000, 64_000
+    # Each key has two rows, some in different files. Either row alone divides by zero.
+    keys = [None, *(it // 2 for it in range(2 * key_count - 2)), None]
+    readings = {"k": keys, "hour": [it % 2 for it in range(len(keys))]}
+    orders = {"id": range(key_count), "day": [it // keys_per_file for it in range(key_count)]}
+    rate = "60 / (max(hour) - min(hour))"
+    join = "SELECT count(r) FROM orders JOIN ({}) g ON k = id WHERE day = 1"
+    share = "60 / (count(*) OVER (PARTITION BY k) - 1)"
+    expected_counts = {
+        join.format(f"SELECT k, {rate} r FROM readings GROUP BY k"): keys_per_file,
+        join.format(f"SELECT k, {share} r FROM readings"): 2 * keys_per_file,
+        f"""SELECT count((SELECT {rate} FROM readings WHERE k = id))
+        FROM orders WHERE day = 0""": keys_per_file,
+        f"""SELECT count(*) FROM orders WHERE day = 2
+        AND id IN (SELECT k FROM readings GROUP BY k HAVING {rate} > 5)""": keys_per_file,
+    }
+    catalog = create_catalog(tmp_path.as_uri())
+    for name, columns in [("readings", readings), ("orders", orders)]:
+        publish_table(write_rows(catalog, ("db", name), pa.table(columns), append_count=4))
+    with (
+        start_target(MODES["one-node"], tmp_path.as_uri()) as target,
+        connect_shoal(target.dsns[0], "db") as connection,
+    ):
+        for sql, expected_count in expected_counts.items():
+            assert connection.execute(sql).fetchall() == [(expected_count,)], sql
+            assert "files=4 of 4" not in explain_query(connection, sql), sql

@@ -9,17 +9,23 @@ use std::sync::Arc;
 use datafusion::common::stats::Precision;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{JoinSide, Result, ScalarValue};
+use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::PhysicalExprRef;
+use datafusion::physical_expr::expressions::{binary, lit};
 use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::empty::EmptyExec;
 use datafusion::physical_plan::statistics::{StatisticsArgs, StatisticsContext};
 use itertools::Itertools;
 use shoal_core::TestSwitch;
 use shoal_scan::{ScanSpec, Split, TableScanExec, get_field_id};
 
+use super::columns::create_column;
 use super::distribution::get_column_index;
+use super::filtered_scan::filter_rows;
 use super::join::{Join, SIDES};
 use super::key_filter::trace_key_values;
+use super::window::list_window_functions;
 use crate::analysis::{count_scanned_rows, has_limit, list_operators};
 use crate::nesting::run_with_stack;
 use crate::ordering::rebuild_plan;
@@ -36,6 +42,8 @@ struct KeyColumn<'a> {
     scan: &'a TableScanExec,
     index: usize,
     field_id: i32,
+    /// Whether an aggregate or a window lies between the scan and the join.
+    is_grouped: bool,
 }
 
 pub(super) fn prune_by_join_keys(plan: PlanRef, options: &SplitOptions) -> Result<PlanRef> {
@@ -85,7 +93,8 @@ fn prune_input(join: &Join, side: JoinSide, options: &SplitOptions) -> Result<Op
                 // Another reader of the same operator may need all its files.
                 && list_operators(target).filter(|it| Arc::ptr_eq(it, column.plan)).count() == 1
             {
-                replacements.push((column.plan, column.replace_splits(splits)?));
+                let scan = column.replace_splits(splits)?;
+                replacements.push((column.plan, column.drop_partial_groups(scan, &range)?));
             }
         }
         if !replacements.is_empty() {
@@ -106,14 +115,16 @@ fn list_key_columns(
     key: PhysicalExprRef,
     passes_limits: bool,
 ) -> Vec<KeyColumn<'_>> {
-    let (mut pending, mut columns) = (vec![(plan, vec![key])], Vec::new());
-    while let Some((plan, keys)) = pending.pop() {
+    let (mut pending, mut columns) = (vec![(plan, vec![key], false)], Vec::new());
+    while let Some((plan, keys, is_grouped)) = pending.pop() {
         if let Some(scan) = plan.downcast_ref::<TableScanExec>() {
-            columns
-                .extend(get_column_index(&keys[0]).and_then(|it| KeyColumn::new(plan, scan, it)));
+            let index = get_column_index(&keys[0]);
+            columns.extend(index.and_then(|it| KeyColumn::new(plan, scan, it, is_grouped)));
         } else if passes_limits || !has_limit(plan) {
+            let is_grouped =
+                is_grouped || plan.is::<AggregateExec>() || list_window_functions(plan).is_some();
             let inputs = trace_key_values(plan, &keys).into_iter();
-            pending.extend(inputs.map(|(index, keys)| (plan.children()[index], keys)));
+            pending.extend(inputs.map(|(index, keys)| (plan.children()[index], keys, is_grouped)));
         }
     }
     columns
@@ -130,7 +141,12 @@ fn replace_scans(plan: &PlanRef, replacements: &[(&PlanRef, PlanRef)]) -> Result
 }
 
 impl<'a> KeyColumn<'a> {
-    fn new(plan: &'a PlanRef, scan: &'a TableScanExec, index: usize) -> Option<Self> {
+    fn new(
+        plan: &'a PlanRef,
+        scan: &'a TableScanExec,
+        index: usize,
+        is_grouped: bool,
+    ) -> Option<Self> {
         let field = scan.get_spec().schema.field(index);
         let is_usable = field.data_type().is_signed_integer() && !scan.has_hidden_rows();
         get_field_id(field).filter(|_| is_usable).map(|field_id| Self {
@@ -138,6 +154,7 @@ impl<'a> KeyColumn<'a> {
             scan,
             index,
             field_id,
+            is_grouped,
         })
     }
 
@@ -150,6 +167,21 @@ impl<'a> KeyColumn<'a> {
     fn merge_bounds(&self, splits: &[Split]) -> Option<RangeInclusive<i64>> {
         let bounds: Vec<_> = splits.iter().map(|it| self.get_bounds(it)).collect::<Option<_>>()?;
         Some(*bounds.iter().map(|it| it.start()).min()?..=*bounds.iter().map(|it| it.end()).max()?)
+    }
+
+    /// A key outside `range` may have rows in both a kept and a dropped file. Filters those from the
+    /// pruned `scan`, since an expression could fail on the aggregates of such a partial group.
+    fn drop_partial_groups(&self, scan: PlanRef, range: &RangeInclusive<i64>) -> Result<PlanRef> {
+        if !self.is_grouped || scan.is::<EmptyExec>() {
+            return Ok(scan);
+        }
+        let schema = scan.schema();
+        let compare_key = |operator, bound: i64| {
+            let bound = ScalarValue::from(bound).cast_to(schema.field(self.index).data_type())?;
+            binary(create_column(&schema, self.index), operator, lit(bound), &schema)
+        };
+        let lower_condition = compare_key(Operator::GtEq, *range.start())?;
+        filter_rows(scan, [lower_condition, compare_key(Operator::LtEq, *range.end())?])
     }
 
     /// Returns a scan of `splits` that fails if a file contradicts its bounds of this column.
