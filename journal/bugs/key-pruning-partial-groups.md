@@ -14,6 +14,7 @@ formed a partial group. The join dropped that group only after the expressions a
 |---|---|
 | Pruning below another join | Keys pass to the second input only of a join that drops the unmatched rows of both, so no row is newly padded with NULL |
 | Bloom filters and semi joins below windows | They decide by the key, so they keep or drop a whole partition |
+| `ScanFilter`, which may skip only some rows of a key | `trace_column` passes only filters, projections and joins |
 | A prefix of the files below `GROUP BY` | It already filters the rows by its threshold. The prefix of the rows stays above every aggregate |
 | Ranks instead of self joins | The rank reads exactly the aggregate's rows, and all other conditions follow it |
 | Window totals, and distinct rows before a distinct sum | Their expressions read the same values as before |
