@@ -20,3 +20,4 @@ Every conversion trims it, and only results, `LIKE`, `concat`, JSON and rows pad
 **Cost.** On Shoal's own `char(n)` columns, only `=` and `IN` with constants prune, and not by buckets. Grouping by one adds a `min`. Neither was timed.
 
 **Open.** Functions that return an array, other than `ARRAY[…]`, a slice and `array_agg`, return unpadded `text[]`. An aggregate of `varchar` is `text`.
+A parameter that the client declares as `text` is trimmed too, unlike in PostgreSQL and at `54bd82ca`. A tester's comparison showed it, and no fix was tried.

@@ -61,6 +61,11 @@ def test_expression_has_the_value_of_postgres(connection, expression, expected):
     assert [it for (it,) in rows] == expected
 
 
+@pytest.mark.xfail(strict=True, reason="every text parameter is trimmed beside char(n)")
+def test_parameter_declared_as_text_keeps_its_trailing_spaces(connection):
+    assert connection.execute("SELECT id FROM t WHERE c = %b", ["a  "]).fetchall() == []
+
+
 def test_set_operation_ignores_the_lengths(connection):
     sql = "SELECT c::text FROM (SELECT c FROM t UNION SELECT d FROM t) u ORDER BY 1"
     assert fetch_rows(connection, sql) == [("a",), ("b",), ("é",), (None,)]
