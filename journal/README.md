@@ -9,6 +9,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [One estimate for admission, order and relocation](scheduling-policy.md)
 - [Tail latency: placement and slow nodes](tail-latency.md)
 - [Second homes](second-homes.md)
+- [Choosing among warm replicas](choosing-replicas.md)
 - [Backlogs and hot data](backlogs-and-hot-data.md)
 - [Refusals with half of the CPU idle](uneven-load.md)
 - [Refusals with idle cores, and stuck nodes](stuck-nodes.md)
@@ -47,6 +48,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [Joins chosen at run time, and joins without a shuffle](join-execution.md)
 - [Join indexes, and scans restricted by joins](join-indexes.md)
 - [Trying `ORDER BY … LIMIT` on a prefix](first-rows.md)
+- [Latest rows, and keys that pass through windows](latest-rows.md)
 
 ## Execution and memory
 
@@ -55,6 +57,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [Many groups, distinct values and window frames](aggregation.md)
 - [Large groups, outliers and shapes that no panel has](large-groups.md)
 - [Codes from the scan to the result](coded-operators.md)
+- [Expressions of BI tools on codes](coded-expressions.md)
 - [Moving rows between stages](shuffle.md)
 - [Hot keys](skew.md)
 - [Staying within the memory limit](memory.md)
@@ -79,6 +82,8 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [Plan templates](plan-templates.md)
 - [Evaluating recurring queries from their changed rows](incremental-queries.md)
 - [Keeping incremental states](incremental-states.md)
+- [More shapes of incremental queries](incremental-shapes.md)
+- [Waiting for an evaluator, and leaving it](catch-ups.md)
 
 ## Catalogs and tables
 
@@ -89,6 +94,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [A REST table's history](rest-history.md)
 - [Shortening the catalog check](catalog-check.md)
 - [Sharing the lookups of a table](table-lookups.md)
+- [The waits of a light query](request-waits.md)
 - [Right answers on other engines' tables](table-correctness.md)
 - [Tables whose files do not settle their meaning](ambiguous-tables.md)
 - [Table shapes that exceeded a node's memory](table-shapes.md)

@@ -8,7 +8,7 @@
 | Heavy panels were starved | Both the start and the probation ranked them last | One heavy and one medium query at a time are exempt. Heavy ones get a quarter of the time at most | `heavy_shape_gets_a_turn_…`, `heavy_queries_get_a_bounded_share_…` |
 | Keyed and forwarded queries were late, or refused for another query's cost | They may run under their ID only after the accept record | They run as a *trial* under a private ID (`trials.rs`). The driver of the accepted query commits the trial's outcome | `keyed_queries_are_admitted_by_their_measured_cost`, `test_keyed_queries_have_a_probation`; half of the fault simulator's machines force trials |
 | One heavy query had keyed lookups on another table refused | A shape named no table, and an unfinished query overrode the estimate of its shape | Shapes include tables. The override applies only to a new shape | `keyed_lookup_starts_beside_one_heavy_query_of_its_shape` |
-| An overload of single-stage queries was admitted | Their first lease ends the probation, and no estimate applied | A query whose last stage scans is judged by estimates too. The script then still had 17 of 83 answers late (34 of 88 before), so the 16 that always start now exclude such queries beside other dashboards | `queries_without_a_probation_do_not_accumulate_…`. The script has not run with the second change |
+| An overload of single-stage queries was admitted | Their first lease ends the probation, and no estimate applied | A query whose last stage scans is judged by estimates too. The script then still had 17 of 83 answers late (34 of 88 before), so the 16 that always start now exclude such queries beside other dashboards | `queries_without_a_probation_do_not_accumulate_…`. With that, one run of the script had none of 86 late, and 64 refused |
 | One zone refused while others had room | Nothing compared zones | A node whose queries wait or are refused forwards new ones to a zone that is under four fifths as busy. That is the path of a slow node, with the client's grants | `overloaded_zone_passes_queries_only_to_one_that_is_known_to_have_room` |
 
 Deleted: the separate prediction for keyed queries, the labels' three kinds of accounting, and the check of the wait before planning, which refused evaluators' answers.

@@ -40,7 +40,7 @@ const SUPERSET_PACKAGES: &str = "apache-superset==6.1.0 psycopg2-binary==2.9.13 
      connectorx==0.4.6 polars==2.2.0 trino==0.341.0";
 
 /// Each pytest worker starts clusters of its own.
-const CORES_PER_TEST_WORKER: usize = 6;
+const CORES_PER_TEST_WORKER: usize = 5;
 
 fn main() -> Result<()> {
     let repository = Repository::locate_root()?;

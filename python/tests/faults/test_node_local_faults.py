@@ -117,6 +117,35 @@ def test_node_that_the_store_refuses_withdraws_and_returns(store_cluster, code, 
     wait_until(lambda: is_ready(faulty))
 
 
+@pytest.mark.xfail(
+    strict=True, raises=psycopg.errors.InsufficientPrivilege, reason="no peer gets the commit"
+)
+def test_write_is_committed_by_a_peer_if_the_lake_refuses_its_driver(store_cluster):
+    (store, cluster), has_data_file = store_cluster, threading.Event()
+
+    def start_node(is_faulty: bool) -> dict:
+        def create_reply(request, body):
+            is_lake = request.path.startswith("/warehouse")
+            if is_lake and request.command == "PUT" and ".parquet" in request.path:
+                has_data_file.set()
+            elif is_lake and is_faulty and has_data_file.is_set():
+                return 403, {}, b"<Error><Code>AccessDenied</Code></Error>"
+            return forward_request(store, request, body)
+
+        proxy = replace(store, endpoint=cluster.enter_context(run_http_server(create_reply)))
+        environment = proxy.get_environment()
+        return cluster.start_node(
+            "--allow-writes", "--disable=avoidance,speculation,stealing", environment=environment
+        )
+
+    faulty, healthy = start_node(is_faulty=True), start_node(is_faulty=False)
+    cluster.wait_for_members()
+    with connect_postgres(faulty) as connection:
+        connection.execute("CREATE TABLE db.written (n bigint)")
+        connection.execute("INSERT INTO db.written VALUES (1)")
+    assert run_query(healthy, "SELECT n FROM db.written") == [(1,)]
+
+
 def run_refusing_proxy(store, path_part: str):
     return run_s3_proxy(store, lambda it: "ExpiredToken" if path_part in it.path else None)
 
