@@ -45,14 +45,6 @@ impl Priority {
         };
         self.accepted_at_micros.saturating_add(penalty.as_micros() as u64)
     }
-
-    /// Returns the most service that a dashboard query receives before one that arrived `lead` later
-    /// overtakes it.
-    pub fn compute_service_limit(lead: Duration) -> Duration {
-        let linear_limit = UNPENALIZED_DASHBOARD_SERVICE + lead / DASHBOARD_PENALTY_FACTOR;
-        let factor = (lead.as_secs_f64() / LOGARITHMIC_PENALTY_SECONDS).exp();
-        Duration::from_secs_f64(linear_limit.as_secs_f64().min(LIGHT_SERVICE_SECONDS * factor))
-    }
 }
 
 /// A batch of tasks of one stage, to be run in one pipeline with one output.
