@@ -144,12 +144,14 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [The target on 96 cores](target-on-96-cores.md)
 - [The cost of the bug fixes](cost-of-fixes.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The target run after admission by measured cost, and where the time goes now](target-run-2.md)
 
 ## Figures of earlier commits
 
 - [Benchmarks of earlier commits](earlier-benchmarks.md)
 - [Memory limits and skew at earlier commits](earlier-memory-and-skew.md)
 - [Client protocols and TLS at earlier commits](earlier-protocols.md)
+- [The target run at `b30e00e9`](earlier-target.md)
 - [Scale at earlier commits](earlier-scale.md)
 - [Slow nodes, faults and overload at earlier commits](earlier-scheduling.md)
 

@@ -68,7 +68,7 @@ Does the 30-minute target run hold on 96 cores, and on 192? The short run sugges
 If 192 cores hold, do 144? Does the run hold with a fifth of the data in memory? And does the run on 400 nodes still hold, after
 the redesign of fan-out and zones? Its harness was rehearsed with 12 nodes on two hosts of one machine.
 
-[The figures](../docs/measurements/target.md) answer each with no. 144 cores were not tried, since 192 missed. 312 were tried instead, the most that the budget allowed for a full run.
+[The figures](earlier-target.md) answer each with no. 144 cores were not tried, since 192 missed. 312 were tried instead, the most that the budget allowed for a full run.
 
 - **The short run misled.** It had two compactions and the long one ten, and the worst window decides. The hypervisor also took 19 cores instead of 7.
 - **Slow nodes miss 1.5x by design, not only by size.** The median window with slow nodes on 192 cores was already 1.5 to 1.7 times the healthy phase's p99.

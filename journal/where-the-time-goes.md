@@ -1,5 +1,7 @@
 # Where the time goes
 
+This is the table of `1ef05d79`. [That of `87605ebf`](target-run-2.md#where-the-time-goes) uses the same method.
+
 ## The question before the run
 
 Where does a dashboard query's time go on the target cluster at `1ef05d79`, and how far is it from the hardware's limit: when healthy, with 5% of the
