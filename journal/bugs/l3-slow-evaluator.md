@@ -11,3 +11,9 @@ late reply moved all its panels for 10 s. No viewer waited for a run that follow
 The second replaces a test which asserted that no viewer gets the answer of a catch-up. The waits are tested in `incremental/recurrence.rs`, and the suspicion in `result_index/suspects.rs`.
 
 **Also fixed, without a test:** a query that waited for the admission of an identical one at another node ignored a cancellation and its statement timeout for up to 4 s.
+
+## A driver's first refresh skipped the backup
+
+**Found** by CI: the paused case of `test_backup_runs_the_first_refresh_after_a_fault_from_its_replica` failed, and then 17 of 32 repetitions. A driver that has had no incremental answer
+for a query first reports it to the evaluator. If that was silent, the driver ran the query in full. So the test failed whenever the evaluator had driven the only earlier answer.
+The report now goes to the backup next. If both are silent, that costs a second timeout of 300 ms.

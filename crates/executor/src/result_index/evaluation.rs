@@ -130,11 +130,18 @@ impl ResultIndex {
         }
     }
 
+    /// Reports to the evaluator, or to its backup if that does not answer.
     async fn report_run(&self, recurrence: &Recurrence) -> Option<GraphForm> {
-        let (index_key, operation) = (recurrence.key, Operation::Report(recurrence.clone()));
-        let node_id = self.choose_index_node(index_key).await?;
-        let response = self.query_node(node_id, Request { index_key, operation }, LOOKUP_TIMEOUT);
-        decode_message(response.await?).ok()?.1
+        let index_key = recurrence.key;
+        for node_id in self.peers.list_index_nodes(index_key) {
+            let request = Request { index_key, operation: Operation::Report(recurrence.clone()) };
+            if self.is_available(node_id).await
+                && let Some(response) = self.query_node(node_id, request, LOOKUP_TIMEOUT).await
+            {
+                return decode_message(response).ok()?.1;
+            }
+        }
+        None
     }
 
     /// Returns the result and its compute time, unless the graph has to be run after all.
