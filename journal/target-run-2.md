@@ -82,3 +82,11 @@ The runs of `1ef05d79`, `54bd82ca` and this one had other machines and other sto
 4. **One write and one read** are 92 ms, and the commit alone takes 83 against its 65.
 
 The check failed on one machine, where DuckDB ran out of disk for 15 answers. The next run had deleted that lake, so those were not compared again.
+
+## The overload with held-out panels
+
+[The figures](../docs/measurements/untuned-panels.md) have 2.1 to 2.3 times the answers of `1ef05d79`, but most of the gain is the portal's queries, which admission now prefers.
+The held-out panels themselves rose by 1.3 to 1.6 times, and by 1.04 to 1.3 on one machine, where none repeats. So the aim of twice is missed for them.
+Their mean CPU time fell to a third, but the saving is in a few heavy panels, which an overload refuses in either build. Wallboards have only three viewers there, and a warm-up of 70 s may leave states unbuilt.
+
+The scripts of L1 to L4 and L7 passed once each on `87605ebf`, except `slow_evaluator_raises_p99`, which ran only on an earlier build. The soak, the run on 400 nodes and the small cache were not repeated.

@@ -17,3 +17,6 @@ Storing a computed `char(n)` as trimmed `text`: it would no longer equal `'a  '`
 
 **Cost.** A table gains one property for each replacement that changes its rules. Other engines read a computed `char(n)` column with its padding.
 A computed array of decimals refuses a literal that it would round, unless its elements have one declared type. A volatile `varchar` subject of a `CASE` with both kinds of item is compared as `text`, so that it is evaluated once.
+
+**Open.** A second tester (a model) found that a rollback and an older branch still get the current rules, which `54bd82ca` did not apply at all: `select_schema` in `iceberg/metadata.rs`.
+`test_rollback_restores_the_types_of_its_snapshot` is expected to fail. No fix was tried.

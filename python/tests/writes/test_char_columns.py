@@ -114,6 +114,17 @@ def test_choice_among_equal_lengths_keeps_the_length(connection):
         connection.execute("INSERT INTO db.chosen VALUES ('abcd')")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it gets the current column rules")
+def test_rollback_restores_the_types_of_its_snapshot(cluster):
+    with cluster.connect() as connection:
+        connection.execute("CREATE TABLE db.restored AS SELECT 'a '::text AS c")
+        snapshot_id = cluster.load_table("db.restored").current_snapshot().snapshot_id
+        connection.execute("CREATE OR REPLACE TABLE db.restored AS SELECT 'b'::char(3) AS c")
+        snapshots = cluster.load_table("db.restored").manage_snapshots()
+        snapshots.set_current_snapshot(snapshot_id).commit()
+        assert fetch_rows(connection, "SELECT c FROM db.restored") == [("a ",)]
+
+
 def test_snapshot_keeps_the_types_of_its_time(cluster):
     with cluster.connect() as connection:
         queries = []
