@@ -45,8 +45,8 @@ The simulator's store is never full.
 **Open.** After a crash, a store that is over its limit by more than the reserve stays full, which is an expected failure. Reads and deletions alone cannot
 exclude a delayed commit.
 
-## Open since format 3
+## A regression of format 3
 
 An expired manifest is deleted only once the query log has its row, and only 128 KiB are reserved for those rows. The original script's store refuses every write
 until results are deleted, as one far over its quota does. At `107a2897` it was not collected within 260 s; with `--query-log-days 0` it was within 100 s.
-Deleting the manifests anyway would lose their rows. `test_store_that_is_over_its_quota_by_more_than_the_reserve_is_collected` is expected to fail.
+Deleting the manifests anyway would lose their rows. [M2](m2-full-ledger.md) has the fix.

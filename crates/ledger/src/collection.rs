@@ -2,24 +2,28 @@
 //!
 //! A key and its modification time show whether it has expired, so no manifest is read. Each page
 //! of a listing is deleted before the next is requested, so the store itself holds the progress.
-//! Only a manifest without a row in the query log needs a write first, so collection also frees a
-//! store that is full.
+//! Only a manifest without a row in the query log needs a write first. If the store is too full for
+//! that, the row waits in memory, so collection frees any store that is full of expired results.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use shoal_core::{Error, ErrorKind, QueryId, Result};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::UnloggedAction::{AppendOrBufferRow, AppendRow, KeepManifest};
 use crate::idempotency::BINDING_MARGIN;
 use crate::members::REGISTRATION_LIFETIME;
 use crate::{Ledger, ListEntry, Lookup, MIN_RETENTION, PAGE_SIZE, Period, StoreTime, keys};
 
 /// Objects are deleted this long after their retention, so that they have expired for every node.
 pub(crate) const DELETION_DELAY: Duration = Duration::from_secs(20);
+/// In a full store, rows that have not been appended after this time are buffered.
+const FULL_STORE_APPEND_TIMEOUT: Duration = Duration::from_secs(5);
 const DIRECTORY_CONCURRENCY: usize = 4;
 pub(crate) const READ_CONCURRENCY: usize = 16;
 /// A sampling ends at a full page with less garbage than this.
@@ -33,6 +37,18 @@ pub trait ManifestLog: Sync {
 
     /// Succeeds once the log has the row of each of `query_ids` that has a manifest.
     async fn log_queries(&self, query_ids: Vec<QueryId>) -> Result<()>;
+
+    /// Keeps the rows of `query_ids` in memory until the log can be written, and returns the IDs whose
+    /// rows it could not keep. It writes nothing.
+    async fn buffer_rows(&self, query_ids: Vec<QueryId>) -> Vec<QueryId>;
+}
+
+/// What a collection does with an expired manifest that has no row in the query log.
+#[derive(Clone, Copy, PartialEq)]
+enum UnloggedAction {
+    KeepManifest,
+    AppendRow,
+    AppendOrBufferRow,
 }
 
 /// No log.
@@ -44,6 +60,10 @@ impl ManifestLog for () {
 
     async fn log_queries(&self, _: Vec<QueryId>) -> Result<()> {
         Ok(())
+    }
+
+    async fn buffer_rows(&self, _: Vec<QueryId>) -> Vec<QueryId> {
+        Vec::new()
     }
 }
 
@@ -57,12 +77,13 @@ impl Ledger {
     ) -> Result<()> {
         // A collection outlasts the time for which a refused write marks the store as full.
         let was_full = self.store.is_full();
-        let mut manifests = self.collect_periods(keys::RESULTS, log, !was_full).await;
-        let files = self.collect_periods(keys::FILES, log, false).await;
+        let action = if was_full { KeepManifest } else { AppendRow };
+        let mut manifests = self.collect_periods(keys::RESULTS, log, action).await;
+        let files = self.collect_periods(keys::FILES, log, KeepManifest).await;
         if manifests.is_err() && (was_full || self.store.is_full()) {
             // Rows are smaller than their manifests, so this space suffices to start freeing more.
             _ = self.store.delete(&[keys::RESERVED_SPACE.to_owned()]).await;
-            manifests = self.collect_periods(keys::RESULTS, log, true).await;
+            manifests = self.collect_periods(keys::RESULTS, log, AppendOrBufferRow).await;
             self.reserve_space().await;
         }
         let bindings = self.collect_by_sampling(keys::BINDINGS, |entry| async move {
@@ -79,7 +100,7 @@ impl Ledger {
         &self,
         root: &str,
         log: &dyn ManifestLog,
-        may_append: bool,
+        action: UnloggedAction,
     ) -> Result<()> {
         let mut names = self.store.list_directories(root).await?;
         names.sort_by_cached_key(|name| xxh3_64_with_seed(name.as_bytes(), self.node_id.0));
@@ -87,7 +108,7 @@ impl Ledger {
             let directory = format!("{root}/{name}");
             match Period::parse_name(&name) {
                 Some(period) if self.has_period_expired(period, period.get_end()) => {
-                    self.collect_period(&directory, period, log, may_append).await
+                    self.collect_period(&directory, period, log, action).await
                 }
                 None if root == keys::RESULTS && name.len() == 1 => {
                     self.collect_legacy_results(&directory).await
@@ -111,7 +132,7 @@ impl Ledger {
         directory: &str,
         period: Period,
         log: &dyn ManifestLog,
-        may_append: bool,
+        action: UnloggedAction,
     ) -> Result<()> {
         let is_expired = |entry: &ListEntry| self.has_period_expired(period, entry.modified_at);
         let is_marked = !self.store.is_full() && self.write_deletion_mark(period).await.is_ok();
@@ -124,7 +145,7 @@ impl Ledger {
                 self.retain_unused_files(&mut page, period).await;
             } else {
                 self.delete_files_of_writes(&page).await;
-                result = result.and(retain_logged_manifests(&mut page, log, may_append).await);
+                result = result.and(self.retain_logged_manifests(&mut page, log, action).await);
             }
             self.delete_keys(page.into_iter().map(|entry| entry.key).collect()).await?;
         }
@@ -241,26 +262,38 @@ impl Ledger {
         }
         Ok(())
     }
-}
 
-/// Removes from `page` the manifests that have no row in `log`, after trying to add those rows if
-/// `may_append` is set. Returns an error if it removed any.
-async fn retain_logged_manifests(
-    page: &mut Vec<ListEntry>,
-    log: &dyn ManifestLog,
-    may_append: bool,
-) -> Result<()> {
-    let query_ids = keys::parse_manifest_ids(page);
-    let result = match may_append {
-        true => log.log_queries(query_ids.clone()).await,
-        false => Err(Error::new(ErrorKind::Unavailable, "the query log's store has no space left")),
-    };
-    if result.is_ok() {
-        return result;
+    /// Removes from `page` the manifests that have no row in `log` after `action`. Returns an error if
+    /// it removed any.
+    async fn retain_logged_manifests(
+        &self,
+        page: &mut Vec<ListEntry>,
+        log: &dyn ManifestLog,
+        action: UnloggedAction,
+    ) -> Result<()> {
+        let query_ids = keys::parse_manifest_ids(page);
+        let no_space = Error::new(ErrorKind::Unavailable, "the query log's store has no space left");
+        let result = match action {
+            KeepManifest => Err(no_space),
+            AppendRow => log.log_queries(query_ids.clone()).await,
+            AppendOrBufferRow => {
+                let timeout = pin!(self.store.sleep(FULL_STORE_APPEND_TIMEOUT));
+                match select(log.log_queries(query_ids.clone()), timeout).await {
+                    Either::Left((result, _)) => result,
+                    Either::Right(_) => Err(no_space),
+                }
+            }
+        };
+        if result.is_ok() {
+            return result;
+        }
+        let mut unlogged_ids = log.list_unlogged(query_ids.clone()).await.unwrap_or(query_ids);
+        if action == AppendOrBufferRow {
+            unlogged_ids = log.buffer_rows(unlogged_ids).await;
+        }
+        let list_keys = |id| [keys::format_manifest(id), keys::format_expiry_record(id)];
+        let kept_keys: BTreeSet<_> = unlogged_ids.into_iter().flat_map(list_keys).collect();
+        page.retain(|entry| !kept_keys.contains(&entry.key));
+        if kept_keys.is_empty() { Ok(()) } else { result }
     }
-    let unlogged_ids = log.list_unlogged(query_ids.clone()).await.unwrap_or(query_ids);
-    let list_keys = |id| [keys::format_manifest(id), keys::format_expiry_record(id)];
-    let kept_keys: BTreeSet<_> = unlogged_ids.into_iter().flat_map(list_keys).collect();
-    page.retain(|entry| !kept_keys.contains(&entry.key));
-    if kept_keys.is_empty() { Ok(()) } else { result }
 }

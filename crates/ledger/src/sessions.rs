@@ -57,8 +57,10 @@ impl Ledger {
         // The previous state stays the latest if this one is not created.
         let previous =
             SessionVersion { state_count: version.state_count.saturating_sub(1), ..version };
+        let record = encode_record(&user, state);
+        let _allowance = self.charge_file_budget(record.len() as u64).await?;
         try_join(write_marker, self.renew_session(previous, owner_ids)).await?;
-        Ok(self.store.create(&version.format_key(), encode_record(&user, state)).await?.is_none())
+        Ok(self.store.create(&version.format_key(), record).await?.is_none())
     }
 
     /// Keeps the states from `version` on, and the files of `owner_ids`, for their retention from now.

@@ -315,6 +315,11 @@ impl ManifestLog for TestLog<'_> {
         }
         result
     }
+
+    /// It has no buffer.
+    async fn buffer_rows(&self, query_ids: Vec<QueryId>) -> Vec<QueryId> {
+        query_ids
+    }
 }
 
 #[test]

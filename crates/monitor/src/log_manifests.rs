@@ -1,27 +1,35 @@
 //! Gives each manifest a row in the query log, with the help of no other node.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use chrono::{NaiveDate, Utc};
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use object_store::ObjectStore;
 use object_store::path::Path;
+use parking_lot::Mutex;
 use shoal_core::{ErrorKind, QueryId, Result};
 use shoal_ledger::{ManifestLog, PAGE_SIZE};
 
 use crate::log_files::{LogFiles, Series, convert_store_time};
 use crate::log_recovery::READ_CONCURRENCY;
 use crate::log_rows::LogRows;
+use crate::query_log::group_by_retention;
 use crate::{History, LogLedger, QueryRecord};
+
+/// A full store keeps the manifests whose rows would exceed this.
+const MAX_BUFFERED_BYTES: usize = 16 << 20;
 
 /// The part of the query log that a node has before it joins its cluster.
 pub struct ManifestLogger {
     pub(crate) files: LogFiles,
     pub(crate) ledger: Arc<dyn LogLedger>,
     history: Arc<History>,
+    /// The rows of manifests that were deleted from a full store. The oldest is first.
+    buffered_records: Mutex<Vec<Arc<QueryRecord>>>,
 }
 
 impl ManifestLogger {
@@ -31,7 +39,7 @@ impl ManifestLogger {
         (store, directory): (Arc<dyn ObjectStore>, Path),
         ledger: Arc<dyn LogLedger>,
     ) -> Self {
-        Self { files: LogFiles::new(store, directory), ledger, history }
+        Self { files: LogFiles::new(store, directory), ledger, history, buffered_records: Mutex::default() }
     }
 
     /// Returns the earlier of the store's date and the wall clock's.
@@ -45,22 +53,36 @@ impl ManifestLogger {
         by_series.filter(|(series, _)| series.is_retained(today)).into_group_map()
     }
 
+    /// Returns `None` if the manifest is missing or corrupt.
+    async fn read_record(&self, query_id: QueryId) -> Result<Option<Arc<QueryRecord>>> {
+        let manifest = match self.ledger.read_manifest(query_id).await {
+            Err(error) if error.kind == ErrorKind::Corrupt => None,
+            manifest => manifest?,
+        };
+        Ok(manifest.map(|(it, time)| Arc::new(QueryRecord::from_manifest(&it, time.0))))
+    }
+
+    /// Writes the rows of [`ManifestLog::buffer_rows`] to spools. They stay buffered after an error.
+    pub(crate) async fn spool_buffered_rows(&self) -> Result<()> {
+        let records = self.buffered_records.lock().clone();
+        let query_ids: HashSet<_> = records.iter().map(|it| it.query_id).collect();
+        try_join_all(group_by_retention(records).map(|(days, it)| self.files.write_spool(it, days)))
+            .await?;
+        self.buffered_records.lock().retain(|it| !query_ids.contains(&it.query_id));
+        Ok(())
+    }
+
     /// Logs those of `query_ids` that have a manifest and no row. An unreadable one delays no other.
     async fn complete_series(&self, series: Series, mut query_ids: Vec<QueryId>) -> Result<()> {
         self.files.remove_logged_ids(series, &mut query_ids).await?;
-        let read_record = |query_id| async move {
-            let manifest = self.ledger.read_manifest(query_id).await?;
-            Ok(manifest.map(|(it, time)| Arc::new(QueryRecord::from_manifest(&it, time.0))))
-        };
         let mut result = Ok(());
-        let reads = stream::iter(query_ids).map(read_record).buffer_unordered(READ_CONCURRENCY);
+        let reads = stream::iter(query_ids).map(|it| self.read_record(it)).buffer_unordered(READ_CONCURRENCY);
         let mut batches = reads.chunks(PAGE_SIZE);
         while let Some(batch) = batches.next().await {
             let mut records = Vec::new();
             for read in batch {
-                match read as Result<_> {
+                match read {
                     Ok(record) => records.extend(record),
-                    Err(error) if error.kind == ErrorKind::Corrupt => {}
                     Err(error) => result = Err(error),
                 }
             }
@@ -87,5 +109,23 @@ impl ManifestLog for ManifestLogger {
             result = result.and(self.complete_series(series, query_ids).await);
         }
         result
+    }
+
+    async fn buffer_rows(&self, query_ids: Vec<QueryId>) -> Vec<QueryId> {
+        let mut size_bytes: usize =
+            self.buffered_records.lock().iter().map(|it| it.measure_bytes()).sum();
+        let reads = stream::iter(query_ids).map(async |id| (id, self.read_record(id).await));
+        let (mut reads, mut unbuffered_ids) = (reads.buffered(READ_CONCURRENCY), Vec::new());
+        while let Some((query_id, read)) = reads.next().await {
+            match read {
+                Ok(None) => {}
+                Ok(Some(record)) if size_bytes < MAX_BUFFERED_BYTES => {
+                    size_bytes += record.measure_bytes();
+                    self.buffered_records.lock().push(record);
+                }
+                _ => unbuffered_ids.push(query_id),
+            }
+        }
+        unbuffered_ids
     }
 }

@@ -55,6 +55,10 @@ impl ManifestLog for QueryLog {
         }
         self.manifests.log_queries(query_ids).await
     }
+
+    async fn buffer_rows(&self, query_ids: Vec<QueryId>) -> Vec<QueryId> {
+        self.manifests.buffer_rows(query_ids).await
+    }
 }
 
 impl QueryLog {

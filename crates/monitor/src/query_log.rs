@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::future::{join_all, try_join_all};
+use futures::future::{join, join_all, try_join_all};
 use itertools::Itertools;
 use shoal_core::{NodeId, QueryId, Result};
 use shoal_ledger::{Ledger, Manifest, Period, StoreTime};
@@ -86,6 +86,7 @@ impl QueryLog {
             self.run_intervals(),
             self.run_early_writes(),
             self.run_spooling(),
+            self.run_buffered_writes(),
             self.run_recovery()
         );
     }
@@ -96,6 +97,16 @@ impl QueryLog {
             sleep(EARLY_WRITE_CHECK_INTERVAL).await;
             if history.needs_early_write() {
                 self.write_records(&[history.get_node_id()], URGENT_APPEND_TIMEOUT).await;
+            }
+        }
+    }
+
+    async fn run_buffered_writes(&self) {
+        loop {
+            sleep(EARLY_WRITE_CHECK_INTERVAL).await;
+            if let Err(error) = self.manifests.spool_buffered_rows().await {
+                tracing::warn!(%error, "cannot write the query log's rows of deleted manifests");
+                sleep(REPLICATION_INTERVAL).await;
             }
         }
     }
@@ -153,7 +164,8 @@ impl QueryLog {
             self.write_records(&[self.monitor.history.get_node_id()], URGENT_APPEND_TIMEOUT).await;
             self.monitor.send_last_replicas().await;
         };
-        if timeout(LAST_WRITE_TIMEOUT, write).await.is_err() {
+        let writes = join(write, self.manifests.spool_buffered_rows());
+        if !matches!(timeout(LAST_WRITE_TIMEOUT, writes).await, Ok(((), Ok(())))) {
             tracing::warn!("cannot write the query log within {LAST_WRITE_TIMEOUT:?}");
         }
     }

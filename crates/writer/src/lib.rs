@@ -50,7 +50,7 @@ use tokio::sync::watch;
 pub use operators::create_result_schema;
 pub use planning::{PreparedWrite, SourceColumns};
 pub use temporary::{
-    InsertionShape, RowSource, SavedRows, SavedTable, apply_temporary_write, define_columns,
+    InsertionShape, RowSource, SavedRows, SavedTable, apply_temporary_write, define_columns, limit_inline_rows,
     remove_computed_scales,
 };
 

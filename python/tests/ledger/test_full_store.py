@@ -13,6 +13,7 @@ from ledger.test_ledger_retention import (
     DAY_SECONDS,
     age_query,
     fetch_result,
+    list_logged_ids,
     list_objects,
     list_result_files,
     save_result,
@@ -167,12 +168,7 @@ def test_storage_limit_leaves_room_for_every_outcome_across_a_crash(nodes, store
     assert refused_paths == []
 
 
-UNLOGGED_MANIFEST_STAYS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="CRASH-9: the log's row must be written first"
-)
-
-
-@pytest.mark.parametrize("log_days", [0, pytest.param(7, marks=UNLOGGED_MANIFEST_STAYS)])
+@pytest.mark.parametrize("log_days", [0, 7])
 def test_store_that_is_over_its_quota_by_more_than_the_reserve_is_collected(nodes, store, log_days):
     node = nodes.start_node(f"--query-log-days={log_days}", environment=store.get_environment())
     query_id = save_result(node)
@@ -185,8 +181,11 @@ def test_store_that_is_over_its_quota_by_more_than_the_reserve_is_collected(node
             return NO_SPACE_REPLY
         return forward_request(store, request, body)
 
-    start_proxied_node(nodes, store, refuse_writes)
+    node = start_proxied_node(nodes, store, refuse_writes)
     deadline = time.monotonic() + 20
     while list_objects(nodes, query_id) and time.monotonic() < deadline:
         time.sleep(0.1)
     assert not list_objects(nodes, query_id)
+    assert fetch_result(node, save_result(node)) == [[1]]
+    if log_days:
+        wait_until(lambda: query_id in list_logged_ids(nodes, log_days))

@@ -126,3 +126,32 @@ def test_client_cannot_choose_a_longer_retention(url):
     session_id = create_session_id(url) | 3 << RETENTION_UNIT_SHIFT
     with pytest.raises(Error, match="outlasts --result-retention"):
         run_with_first_token(url, session_id, "CREATE TEMP TABLE t (i int)")
+
+
+def test_states_do_not_repeat_the_rows_of_many_small_tables(url, directory):
+    session_id = create_session_id(url)
+    for index in range(6):
+        rows = f"SELECT n::bigint FROM generate_series({index}, {index} + 13999) t(n)"
+        run_with_first_token(url, session_id, f"CREATE TEMP TABLE t{index} AS {rows}")
+    for index in range(6):
+        run_with_first_token(url, session_id, f"INSERT INTO t{index} VALUES (-1)")
+
+    assert max(it.stat().st_size for it in list_states(directory, session_id)) < 140 << 10
+    for index in range(6):
+        totals = run_with_first_token(url, session_id, f"SELECT count(*), sum(n) FROM t{index}")
+        assert totals == [(14001, sum(range(index, index + 14000)) - 1)]
+
+
+def test_states_count_toward_the_storage_limit(binary_directory, tmp_path):
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        node = nodes.start_node("--flight-listen=127.0.0.1:0", "--result-storage-limit=1MiB")
+        url = f"grpc://{node['flight']}"
+        session_id = create_session_id(url)
+        sql = "CREATE TEMP TABLE t AS SELECT n::bigint FROM generate_series(1, 14000) t(n)"
+        run_with_first_token(url, session_id, sql)
+
+        with pytest.raises(Error, match="result-storage-limit"):
+            for _ in range(20):
+                run_with_first_token(url, session_id, "INSERT INTO t VALUES (0)")
+
+        assert sum(it.stat().st_size for it in list_states(tmp_path, session_id)) <= 1 << 20

@@ -12,7 +12,7 @@ use shoal_core::{Error, ErrorKind, QueryId, Result};
 use shoal_ledger::{MAX_CLOCK_SKEW, Period, SessionVersion};
 use shoal_server::{QueryRequest, WriteService};
 use shoal_sql::{OnCommit, Session, TemporaryObject, TemporaryObjects, WriteAction};
-use shoal_writer::{SavedRows, apply_temporary_write, define_columns, remove_computed_scales};
+use shoal_writer::{SavedRows, apply_temporary_write, define_columns, limit_inline_rows, remove_computed_scales};
 
 use crate::forwarding::queries::{decode_value, encode_value};
 use crate::submission::service::NodeService;
@@ -126,10 +126,12 @@ impl WriteService for NodeService {
             let message = format!("session {token} outlasts --result-retention: connect again");
             return Err(Error::new(ErrorKind::InvalidParameter, message));
         }
-        let objects = session.get_temporary_objects()?;
+        // Each change stores the whole state, and the earlier ones stay until they expire.
+        let mut objects = session.get_temporary_objects()?.clone();
+        limit_inline_rows(&mut objects, &self.ledger, self.create_query_id()).await?;
         // The ID distinguishes equal changes of concurrent calls. Readers decode only `objects`.
-        let state = encode_value(&(objects, self.create_query_id()));
-        let content = (&state[..], list_owner_ids(objects)?);
+        let state = encode_value(&(&objects, self.create_query_id()));
+        let content = (&state[..], list_owner_ids(&objects)?);
         if !self.ledger.create_session_state(version, session.get_user(), content).await? {
             let message = "another call has changed the session's temporary objects meanwhile";
             return Err(Error::new(ErrorKind::WriteConflict, message));

@@ -11,7 +11,7 @@ mod uploads;
 
 pub(crate) use numerics::has_fixed_scale;
 pub use numerics::remove_computed_scales;
-pub use saved_rows::{RowSource, SavedRows};
+pub use saved_rows::{RowSource, SavedRows, limit_inline_rows};
 pub use statements::{InsertionShape, apply_temporary_write, define_columns};
 pub use table::SavedTable;
 pub(crate) use table::{read_saved_rows, shape_rows};

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_core::{QueryId, RequiredGrants, Result};
 use shoal_ledger::{HeldFiles, Ledger, QueryHeader, ResultChunk, ResultFile, SavedResult};
-use shoal_sql::{OnCommit, TemporaryContents, TemporaryObject, TemporaryTable};
+use shoal_sql::{OnCommit, TemporaryContents, TemporaryObject, TemporaryObjects, TemporaryTable};
 
 use crate::report_encoding_error;
 use crate::schemas::conform_array;
@@ -123,14 +123,47 @@ impl SavedRows {
             }
         }
         if self.inline.len() > MAX_INLINE_BYTES {
-            let chunk = ResultChunk::new(std::mem::take(&mut self.inline), rows.num_rows() as u64);
-            let file = ledger.write_result_file(file_id, chunk).await?;
-            ledger.pin_result_file(file_id, &file)?;
-            self.files.push(file);
+            self.write_inline_rows(ledger, file_id).await?;
         }
         self.held_files = ledger.hold_files(self.list_owner_ids());
         Ok(())
     }
+
+    /// Moves the inline rows to a file under `file_id`.
+    async fn write_inline_rows(&mut self, ledger: &Ledger, file_id: QueryId) -> Result<()> {
+        let row_count = self.row_count - self.files.iter().map(|it| it.row_count).sum::<u64>();
+        let chunk = ResultChunk::new(std::mem::take(&mut self.inline), row_count);
+        let file = ledger.write_result_file(file_id, chunk).await?;
+        ledger.pin_result_file(file_id, &file)?;
+        self.files.push(file);
+        Ok(())
+    }
+}
+
+/// Moves the largest inline rows of `objects` to files under the unused `file_id`, until all tables
+/// together have [`MAX_INLINE_BYTES`] at most.
+pub async fn limit_inline_rows(
+    objects: &mut TemporaryObjects,
+    ledger: &Ledger,
+    file_id: QueryId,
+) -> Result<()> {
+    let mut tables = Vec::new();
+    for (name, object) in objects.list_objects() {
+        if let Some(table) = object.get_table() {
+            let rows = SavedRows::from_object(object)?;
+            tables.push((rows, name.clone(), object.schema.clone(), table.on_commit));
+        }
+    }
+    tables.sort_by_key(|(rows, ..)| rows.inline.len());
+    let mut inline_bytes = 0;
+    for (mut rows, name, schema, on_commit) in tables {
+        inline_bytes += rows.inline.len();
+        if inline_bytes > MAX_INLINE_BYTES {
+            rows.write_inline_rows(ledger, file_id).await?;
+            objects.insert_object(&name, rows.create_object(schema, on_commit)?);
+        }
+    }
+    Ok(())
 }
 
 /// Returns the columns at `projection` of the rows in `stream`, which get the types of `schema`.
