@@ -2,10 +2,11 @@
 
 use itertools::Itertools;
 use serde::Serialize;
-use shoal_core::WorkloadClass;
+use shoal_core::{ErrorKind, WorkloadClass};
 
 use crate::NodeCondition;
 use crate::causes::Activity;
+use crate::error_causes::ErrorCause;
 use crate::latency::{INTERVAL_MICROS, LatencySeries, PeriodSummary, round_down};
 use crate::overview::Overview;
 use crate::resources::ResourceUse;
@@ -17,7 +18,7 @@ const WINDOW_MICROS: u64 = 30_000_000;
 const TARGET_UTILIZATION: f32 = 0.5;
 /// From this share of the threads in use, the CPU is the limit even within the objective.
 const SATURATED_UTILIZATION: f32 = 0.8;
-/// A larger share of refused and abandoned queries misses the objective, which is a p99.
+/// A larger share of unanswered queries misses the objective, which is a p99.
 const MAX_UNSERVED_SHARE: f32 = 0.01;
 /// The cache is too small if more than this share of the bytes that scans use is loaded again.
 const MAX_RELOADED_SHARE: f32 = 0.1;
@@ -48,7 +49,11 @@ pub(crate) enum Bottleneck {
     Ledger,
     /// Single queries take long on a cluster that has free threads.
     Queries,
-    /// Clients disconnect although they would be answered within the objective.
+    /// A user or a group has as many queries as it may.
+    Quota,
+    /// Queries fail, for another cause than their duration.
+    Errors,
+    /// Clients disconnect or cancel although they would be answered within the objective.
     Clients,
 }
 
@@ -62,6 +67,8 @@ impl Bottleneck {
             Self::Store => "store",
             Self::Ledger => "ledger",
             Self::Queries => "queries",
+            Self::Quota => "quota",
+            Self::Errors => "errors",
             Self::Clients => "clients",
         }
     }
@@ -70,9 +77,12 @@ impl Bottleneck {
 /// The figures of the window that decide the bottleneck.
 struct Symptoms {
     resources: ResourceUse,
-    /// Of the queries of both classes.
+    /// What admission refused of the queries of both classes.
     refused_share: f32,
-    /// Whether over 1% of dashboards have taken, or have been running for, longer than the objective.
+    is_quota_reached: bool,
+    has_errors: bool,
+    /// Whether over 1% of dashboards have reached their time limit, or have taken or been running for
+    /// longer than the objective.
     is_late: bool,
     /// Whether most nodes cannot reach the ledger.
     is_isolated: bool,
@@ -93,6 +103,9 @@ impl Capacity {
         let mut required_node_count = symptoms.estimate_node_count();
         if bottleneck == Some(Bottleneck::Cpu) {
             required_node_count = required_node_count.max(active_node_count + 1);
+        } else if symptoms.is_late || symptoms.has_errors {
+            // The load that would have been answered is unknown.
+            required_node_count = required_node_count.max(active_node_count);
         }
         let finding = match bottleneck {
             None if required_node_count > active_node_count => {
@@ -116,6 +129,10 @@ impl Capacity {
             Some(Bottleneck::Queries) => {
                 "some queries are slow although threads are free".to_owned()
             }
+            Some(Bottleneck::Quota) => {
+                "a user or a group is at its limit of queries, which more nodes do not raise".to_owned()
+            }
+            Some(Bottleneck::Errors) => "queries get errors".to_owned(),
             Some(Bottleneck::Clients) => "clients stop waiting within the objective".to_owned(),
         };
         let lost_zones = list_lost_zones(overview);
@@ -150,11 +167,25 @@ impl Symptoms {
 
         let periods = latencies.summarize_periods(|start| (start >= start_micros).then_some(0));
         let query_count = periods.iter().map(|period| period.count_queries()).sum::<u32>().max(1);
-        let refusal_count = periods.iter().map(|period| period.refusal_count).sum::<u32>();
-        let refused_share = refusal_count as f32 / query_count as f32;
+        let compute_share = |cause: &ErrorCause| {
+            let counts = periods.iter().filter_map(|period| period.cause_counts.get(cause));
+            counts.sum::<u32>() as f32 / query_count as f32
+        };
+        let (refused_share, quota_share) =
+            (compute_share(&ErrorCause::Overload), compute_share(&ErrorCause::Quota));
         let dashboards = periods.iter().find(|it| it.workload_class == WorkloadClass::Dashboard);
-        let abandoned_share = dashboards
-            .map_or(0.0, |it| it.abandonment_count as f32 / it.count_queries().max(1) as f32);
+        let ended_count = dashboards.map_or(0, PeriodSummary::count_queries);
+        let compute_dashboard_share = |count: u32| count as f32 / ended_count.max(1) as f32;
+        let count_dashboards = |cause: &ErrorCause| {
+            dashboards.and_then(|it| it.cause_counts.get(cause)).copied().unwrap_or(0)
+        };
+        let abandoned_share = compute_dashboard_share(dashboards.map_or(0, |it| it.abandonment_count));
+        let cancelled_share = compute_dashboard_share(count_dashboards(&ErrorCause::CancelRequest));
+        let timeout_share = compute_dashboard_share(count_dashboards(&ErrorCause::Timeout));
+        let error_effect = describe_errors(dashboards).or_else(|| {
+            let share = compute_share(&ErrorCause::Other(ErrorKind::Busy.get_sqlstate().into()));
+            describe_share(share, "of queries are refused for a node's limits")
+        });
         let objective_micros = overview.dashboard_objective_micros;
         let p99_micros = dashboards.and_then(|period| period.p99_micros).unwrap_or(0);
         let mut breakdown = latencies.sum_breakdowns(start_micros, WorkloadClass::Dashboard);
@@ -163,30 +194,42 @@ impl Symptoms {
         (running.clone())
             .for_each(|it| breakdown.add_time(Activity::find_current(it), it.elapsed_micros));
         let overdue_count = running.filter(|it| it.elapsed_micros > objective_micros).count();
-        let ended_count = dashboards.map_or(0, PeriodSummary::count_queries);
         let is_overdue = overdue_count as f32 > MAX_UNSERVED_SHARE * ended_count as f32;
         let latency_effect = match p99_micros > objective_micros {
             true => Some(format!("dashboards have a p99 of {:.1} s", p99_micros as f64 / 1e6)),
             false => is_overdue.then(|| "dashboards are running past the objective".to_owned()),
         };
-        let is_late = latency_effect.is_some();
+        let is_late = latency_effect.is_some() || timeout_share > MAX_UNSERVED_SHARE;
+        let (is_quota_reached, has_errors) =
+            (quota_share > MAX_UNSERVED_SHARE, error_effect.is_some());
         let effects = [
-            (refused_share > MAX_UNSERVED_SHARE)
-                .then(|| format!("{} of queries are refused", format_share(refused_share))),
+            describe_share(refused_share, "of queries are refused"),
+            describe_share(quota_share, "of queries exceed max_queries or total_max_queries"),
+            error_effect,
+            describe_share(timeout_share, "of dashboards exceed statement_timeout or run_time"),
+            describe_share(cancelled_share, "of dashboards are cancelled"),
             (abandoned_share > MAX_UNSERVED_SHARE).then(|| {
                 let share = format_share(abandoned_share);
                 format!("the clients of {share} of dashboards time out or disconnect")
             }),
             latency_effect,
         ];
-        let effects = effects.into_iter().flatten().collect();
+        let mut effects = Vec::from_iter(effects.into_iter().flatten());
+        let unanswered_count = ended_count - dashboards.map_or(0, |it| it.success_count);
+        let unanswered_share = compute_dashboard_share(unanswered_count);
+        // Each of several causes can be below the threshold.
+        let has_mixed_errors = effects.is_empty() && unanswered_share > MAX_UNSERVED_SHARE;
+        if has_mixed_errors {
+            effects.extend(describe_share(unanswered_share, "of dashboards are not answered"));
+        }
+        let has_errors = has_errors || has_mixed_errors;
         let statuses = overview.nodes.iter().filter_map(|node| node.status.as_ref());
         let isolated_count = statuses.filter(|it| it.condition == NodeCondition::Isolated).count();
         let is_isolated = 2 * isolated_count > overview.nodes.len();
         // These two only repeat what another query, or an unknown step, waits for.
         let is_specific = |it: &Activity| !matches!(it, Activity::Following | Activity::Unfinished);
         let activity = breakdown.rank_activities().map(|(it, _)| it).find(is_specific);
-        Self { resources, refused_share, is_late, is_isolated, effects, activity }
+        Self { resources, refused_share, is_quota_reached, has_errors, is_late, is_isolated, effects, activity }
     }
 
     fn get_utilization(&self) -> f32 {
@@ -220,7 +263,9 @@ impl Symptoms {
             _ if self.is_late && !has_free_threads => Bottleneck::Cpu,
             // Bursts are refused at a low mean utilization too.
             _ if is_refusing => Bottleneck::Cpu,
+            _ if self.is_quota_reached => Bottleneck::Quota,
             _ if self.is_late => Bottleneck::Queries,
+            _ if self.has_errors => Bottleneck::Errors,
             _ if !self.effects.is_empty() => Bottleneck::Clients,
             _ => return None,
         })
@@ -252,6 +297,24 @@ fn list_lost_zones(overview: &Overview) -> Vec<String> {
     zones.flatten().cloned().sorted().dedup().collect()
 }
 
+/// Returns the share of `dashboards` that fail and their most frequent SQLSTATE, unless it is negligible.
+/// A message is not for every reader.
+fn describe_errors(dashboards: Option<&PeriodSummary>) -> Option<String> {
+    let counts = dashboards?.cause_counts.iter().filter_map(|(cause, &count)| match cause {
+        ErrorCause::Other(sqlstate) => Some((count, sqlstate)),
+        _ => None,
+    });
+    let error_count: u32 = counts.clone().map(|(count, _)| count).sum();
+    let (_, sqlstate) = counts.max()?;
+    let kind = ErrorKind::from(sqlstate.clone());
+    let effect = format!("of dashboards fail, most often with {sqlstate} ({kind:?})");
+    describe_share(error_count as f32 / dashboards?.count_queries() as f32, &effect)
+}
+
+fn describe_share(share: f32, effect: &str) -> Option<String> {
+    (share > MAX_UNSERVED_SHARE).then(|| format!("{} {effect}", format_share(share)))
+}
+
 fn format_share(share: f32) -> String {
     format!("{:.0}%", 100.0 * share.min(1.0))
 }
@@ -272,6 +335,8 @@ mod tests {
         Symptoms {
             resources,
             refused_share: 0.0,
+            is_quota_reached: false,
+            has_errors: false,
             is_late: late_activity.is_some(),
             is_isolated: false,
             effects: Vec::new(),

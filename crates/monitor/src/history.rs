@@ -15,6 +15,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::analysis::measure_breakdown;
 use crate::costs::CostTable;
+use crate::error_causes::ErrorCause;
 use crate::latency::{LATENCY_METRIC, LatencySeries, MINUTE_MICROS, RETENTION_MICROS, round_down};
 use crate::record::{QueryRecord, RecordState, get_unix_micros};
 use crate::rejections::{Rejection, RejectionLog, get_rejection_counter};
@@ -330,6 +331,9 @@ impl History {
         state.query_count += 1;
         if is_uncounted {
             state.count_statement(class, outcome, elapsed_micros);
+            if let Some(cause) = record.error.as_ref().map(ErrorCause::from_error) {
+                state.latencies.add_cause(get_unix_micros(), class, cause);
+            }
         }
         state.latencies.add_breakdown(query.ended_at_micros, class, breakdown);
         if outcome == RecordState::Succeeded && record.takeover_count > 0 {

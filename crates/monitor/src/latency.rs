@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use shoal_core::WorkloadClass;
 
 use crate::causes::TimeBreakdown;
+use crate::error_causes::ErrorCause;
 use crate::record::RecordState;
 
 /// The Prometheus histogram of the time from the arrival of a statement to its durable manifest.
@@ -42,6 +43,7 @@ pub(crate) struct Latencies {
 struct Histogram {
     latencies: Latencies,
     breakdown: TimeBreakdown,
+    cause_counts: BTreeMap<ErrorCause, u32>,
     abandonment_count: u32,
     failure_count: u32,
     refusal_count: u32,
@@ -68,6 +70,9 @@ pub(crate) struct PeriodSummary {
     /// Errors after a long wait raise the quantiles, and quick ones do not lower them.
     pub(crate) p50_micros: Option<u64>,
     pub(crate) p99_micros: Option<u64>,
+    /// The failed, refused and cancelled statements.
+    #[serde(skip)]
+    pub(crate) cause_counts: BTreeMap<ErrorCause, u32>,
 }
 
 impl PeriodSummary {
@@ -78,11 +83,11 @@ impl PeriodSummary {
 }
 
 impl Latencies {
-    /// A refusal has no latency.
+    /// A refusal or a running query has no latency.
     pub(crate) fn add_latency(&mut self, state: RecordState, elapsed_micros: u64) {
         let counts = match state {
             RecordState::Succeeded => &mut self.counts,
-            RecordState::Refused => return,
+            RecordState::Refused | RecordState::Running => return,
             _ => &mut self.error_counts,
         };
         let bucket = (elapsed_micros as f64).log(BUCKET_RATIO).ceil() as u16;
@@ -123,6 +128,11 @@ impl LatencySeries {
             RecordState::Abandoned => histogram.abandonment_count += 1,
             RecordState::Succeeded | RecordState::Running | RecordState::Planning => {}
         }
+    }
+
+    /// Adds the `cause` of an error that [`Self::add_query`] has counted.
+    pub(crate) fn add_cause(&mut self, now_micros: u64, class: WorkloadClass, cause: ErrorCause) {
+        *self.get_histogram(now_micros, class).cause_counts.entry(cause).or_default() += 1;
     }
 
     /// Adds the critical path of a query that ended at the Unix time `now_micros`.
@@ -209,6 +219,7 @@ impl Histogram {
         self.takeover_count += other.takeover_count;
         self.abandonment_count += other.abandonment_count;
         self.breakdown += other.breakdown;
+        add_counts(&mut self.cause_counts, &other.cause_counts);
         self.latencies.add_latencies(&other.latencies);
     }
 
@@ -229,13 +240,14 @@ impl Histogram {
             abandonment_count: self.abandonment_count,
             p50_micros: self.latencies.find_quantile(50),
             p99_micros: self.latencies.find_quantile(99),
+            cause_counts: self.cause_counts.clone(),
         }
     }
 }
 
-fn add_counts(counts: &mut BTreeMap<u16, u32>, other: &BTreeMap<u16, u32>) {
-    for (&bucket, count) in other {
-        *counts.entry(bucket).or_default() += count;
+fn add_counts<K: Clone + Ord>(counts: &mut BTreeMap<K, u32>, other: &BTreeMap<K, u32>) {
+    for (key, count) in other {
+        *counts.entry(key.clone()).or_default() += count;
     }
 }
 

@@ -8,8 +8,10 @@
 mod analysis;
 mod capacity;
 mod causes;
+mod cost_replicas;
 mod costs;
 mod departures;
+mod error_causes;
 mod explain;
 mod fingerprint;
 mod history;
@@ -36,6 +38,7 @@ mod usage;
 pub use analysis::QueryReport;
 pub use causes::UnprunedScan;
 pub use costs::{CostDimension, CostRanking, CostSelection};
+pub use error_causes::report_query_quota;
 pub use history::{History, PlanningTimes};
 pub use latency::{LATENCY_BUCKETS_SECONDS, LATENCY_METRIC};
 pub use log_manifests::ManifestLogger;

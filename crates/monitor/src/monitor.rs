@@ -21,7 +21,8 @@ use shoal_core::{
 };
 use shoal_ledger::Manifest;
 
-use crate::costs::CostSelection;
+use crate::cost_replicas::CostReplicas;
+use crate::costs::{CostRequest, Period};
 use crate::departures::{Departure, RecentMembers};
 use crate::latency::LatencySeries;
 use crate::overview::{QueryLists, abbreviate_record};
@@ -70,6 +71,7 @@ pub trait MonitoredNode: Send + Sync {
 pub struct Monitor {
     pub(crate) history: Arc<History>,
     pub(crate) replicas: ReplicaStore,
+    pub(crate) cost_replicas: CostReplicas,
     pub(crate) recent_members: RecentMembers,
     pub(crate) planned: PlannedStatements,
     pub(crate) node: Box<dyn MonitoredNode>,
@@ -92,7 +94,8 @@ pub(crate) enum Request {
     CountOutcome(Box<QueryRecord>),
     AbandonQuery { query_id: QueryId, class: WorkloadClass, elapsed: Duration },
     CancelPlanning { owner: Option<String>, query_id: QueryId },
-    GroupCosts { owner: Option<String>, selection: CostSelection, start_micros: u64, limit: usize },
+    GroupCosts { request: CostRequest, known_ids: Option<Vec<NodeId>> },
+    StoreCosts(NodeId, Box<(u64, Period)>),
 }
 
 /// The reply to [`Request::ListQueries`] and [`Request::GetOverview`].
@@ -127,6 +130,7 @@ impl Monitor {
         Self {
             history,
             replicas: ReplicaStore::default(),
+            cost_replicas: CostReplicas::default(),
             recent_members: RecentMembers::default(),
             planned: PlannedStatements::default(),
             node,
@@ -305,13 +309,12 @@ impl Monitor {
             Request::CancelPlanning { owner, query_id } => {
                 encode_message(&self.planned.cancel_statement(owner.as_deref(), query_id))
             }
-            Request::GroupCosts { owner, selection, start_micros, limit } => {
-                // It may take tens of milliseconds.
-                let history = Arc::clone(&self.history);
-                let groups = tokio::task::spawn_blocking(move || {
-                    history.costs.group_costs(owner.as_deref(), &selection, start_micros, limit)
-                });
-                encode_message(&groups.await.map_err(|error| Error::internal(error.to_string()))?)
+            Request::GroupCosts { request, known_ids } => {
+                encode_message(&self.group_local_costs(request, known_ids).await?)
+            }
+            Request::StoreCosts(node_id, change) => {
+                self.cost_replicas.store_change(node_id, *change);
+                encode_message(&())
             }
             Request::StoreUnlogged(record) => {
                 self.history.adopt_unlogged([record]);

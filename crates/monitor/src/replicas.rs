@@ -143,7 +143,8 @@ impl Monitor {
             sleep(REPLICATION_INTERVAL).await;
             self.recent_members.record_members(&self.node.list_members(), self.node.list_zones());
             let replication = self.send_replicas(&confirmations, false);
-            (confirmations, ()) = tokio::join!(replication, self.send_foreign_outcomes());
+            (confirmations, (), ()) =
+ tokio::join!(replication, self.send_costs(), self.send_foreign_outcomes());
         }
     }
 
@@ -166,7 +167,8 @@ impl Monitor {
 
     /// Tells the successors that this node has drained.
     pub(crate) async fn send_last_replicas(&self) {
-        self.send_replicas(&Confirmations::new(), true).await;
+        let confirmations = Confirmations::new();
+        tokio::join!(self.send_replicas(&confirmations, true), self.send_costs());
     }
 
     async fn send_replicas(&self, previous: &Confirmations, has_drained: bool) -> Confirmations {

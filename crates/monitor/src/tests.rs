@@ -920,3 +920,35 @@ async fn lost_zone_keeps_its_samples_and_a_pause_is_recorded() {
     let periods = overview.impaired_periods.iter().map(|it| (it.node_id, it.impairment));
     assert_eq!(Vec::from_iter(periods), [(NodeId(1), crate::resources::Impairment::Paused)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn costs_outlast_the_replacement_of_every_node() {
+    let cluster = TestCluster::start(8);
+    *cluster.departed.lock() = (4..8).map(NodeId).collect();
+    let start_replication = |index: usize| tokio::spawn(cluster.monitors[index].clone().run_replication());
+    let mut replications = Vec::from_iter((0..4).map(start_replication));
+    let mut expected_count = 0;
+    for index in 0..4 {
+        // The second round evicts entries that the successors have.
+        for round in 0..2 {
+            for column in 0..50 {
+                let mut manifest = create_manifest(NodeId(index as u64), "maria");
+                manifest.header.sql = format!("SELECT c{}", 40 * round + column);
+                cluster.monitors[index].history.record_outcome(&manifest, Default::default());
+                expected_count += 1;
+            }
+            sleep(2 * REPLICATION_INTERVAL).await;
+        }
+        replications[index].abort();
+        cluster.departed.lock().insert(NodeId(index as u64));
+        cluster.departed.lock().remove(&NodeId(index as u64 + 4));
+        replications.push(start_replication(index + 4));
+        sleep(2 * REPLICATION_INTERVAL).await;
+
+        let monitor = &cluster.monitors[index + 4];
+        let ranking = monitor.rank_costs(&Grants::default(), CostSelection::default()).await;
+        assert_eq!(ranking.rows.iter().map(|row| row.query_count).sum::<u64>(), expected_count);
+        let ranking = monitor.rank_costs(&create_grants("omar"), CostSelection::default()).await;
+        assert!(ranking.rows.is_empty());
+    }
+}

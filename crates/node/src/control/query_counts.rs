@@ -13,7 +13,8 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shoal_cluster::Cluster;
-use shoal_core::{Error, ErrorKind, NodeId, QueryCountLimit, QueryId, Result, split_user_name};
+use shoal_core::{NodeId, QueryCountLimit, QueryId, Result, split_user_name};
+use shoal_monitor::report_query_quota;
 use shoal_scheduler::Scheduler;
 use shoal_sql::Session;
 use tokio::time::{sleep, timeout};
@@ -110,7 +111,7 @@ impl QueryCounter {
             if queries.len() >= limit.max_count {
                 let class = session.get_workload_class().get_name();
                 metrics::counter!("shoal_queries_refused_total", "class" => class).increment(1);
-                return Err(report_excess(&request.user, limit));
+                return Err(report_query_quota(&request.user, limit));
             }
         }
         Ok(Some(claim))
@@ -159,12 +160,4 @@ impl QueryCounter {
         };
         self.control.inspect_scheduler(inspect).await
     }
-}
-
-fn report_excess(user: &str, QueryCountLimit { group, max_count }: &QueryCountLimit) -> Error {
-    let subject = match group {
-        Some(group) => format!("group {group:?} already has total_max_queries"),
-        None => format!("user {user:?} already has max_queries"),
-    };
-    Error::new(ErrorKind::Busy, format!("{subject} ({max_count}) unfinished queries"))
 }

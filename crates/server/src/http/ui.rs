@@ -13,7 +13,7 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// The path, media type and contents of each file.
-const FILES: [(&str, &str, &str); 13] = [
+const FILES: [(&str, &str, &str); 14] = [
     ("/", "text/html; charset=utf-8", include_str!("ui/index.html")),
     ("/ui/style.css", "text/css; charset=utf-8", include_str!("ui/style.css")),
     ("/ui/logo.svg", "image/svg+xml", include_str!("ui/logo.svg")),
@@ -25,6 +25,7 @@ const FILES: [(&str, &str, &str); 13] = [
     ("/ui/costs.js", JAVASCRIPT, include_str!("ui/costs.js")),
     ("/ui/query.js", JAVASCRIPT, include_str!("ui/query.js")),
     ("/ui/tables.js", JAVASCRIPT, include_str!("ui/tables.js")),
+    ("/ui/details.js", JAVASCRIPT, include_str!("ui/details.js")),
     ("/ui/terms.js", JAVASCRIPT, include_str!("ui/terms.js")),
     ("/ui/charts.js", JAVASCRIPT, include_str!("ui/charts.js")),
 ];

@@ -16,6 +16,7 @@ import { getMeaning } from "./terms.js";
 const MINUTE_MICROS = 60e6;
 const MIN_CHART_MICROS = 5 * MINUTE_MICROS;
 const LANE_HEIGHT = 13;
+const MIN_TICK_DISTANCE = 60;
 const STEP_NAMES = { earlier_drivers: "earlier drivers", run: "stage" };
 
 /** Returns the horizontal axis that all charts of the first page share. */
@@ -143,7 +144,8 @@ export function createTimeline({ query, critical_path, attempts }, width) {
     y += 4;
   }
 
-  const ticks = listTicks(query.elapsed_micros, 8).filter((tick) => tick <= query.elapsed_micros);
+  const tickCount = Math.min(Math.max(Math.floor((right - left) / MIN_TICK_DISTANCE), 1), 8);
+  const ticks = listTicks(query.elapsed_micros, tickCount).filter((tick) => tick <= query.elapsed_micros);
   const axis = ticks.flatMap((tick) => [
     createShape("line", { class: "grid", x1: getX(tick), x2: getX(tick), y1: 20, y2: y }),
     createText(getX(tick), 13, formatDuration(tick), { "text-anchor": "middle" }),

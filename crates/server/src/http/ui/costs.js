@@ -20,10 +20,22 @@ import {
 const REFRESH_DELAY_MILLIS = 10_000;
 const SHOWN_ROW_COUNT = 100;
 const HEADINGS = { panel: "Panel", user: "User", team: "Team", application: "Application" };
+const SELECTION_KEY = "shoal.costs";
+
+/** Restores the search and the choices that this tab had before a reload. */
+export function restoreCostSelection() {
+  const saved = JSON.parse(sessionStorage.getItem(SELECTION_KEY)) ?? {};
+  document.getElementById("search").value = saved.search ?? "";
+  for (const input of document.querySelectorAll("#costs [type=radio]")) {
+    if (saved[input.name] === input.value) input.checked = true;
+  }
+}
 
 export function createCostPage() {
   const search = document.getElementById("search").value.trim();
   const choices = ["by", "workload_class", "minutes"].map((name) => [name, getCheckedValue(name)]);
+  const selection = { ...Object.fromEntries(choices), search, order: getCheckedValue("order") };
+  sessionStorage.setItem(SELECTION_KEY, JSON.stringify(selection));
   const parameters = new URLSearchParams([...choices, ["search", search]].filter(([, value]) => value));
   return {
     id: "costs",
@@ -46,7 +58,7 @@ export function createPanelPage(fingerprint) {
     draw(panels, users) {
       const panel = panels.rows.find((row) => row.name?.startsWith(fingerprint));
       document.getElementById("panel").hidden = !panel;
-      if (!panel) throw new Error(`No query with the fingerprint ${fingerprint} has finished in the last hour.`);
+      if (!panel) throw new Error(`No query with the fingerprint ${fingerprint} has run in the last hour.`);
       const queries = [["Slowest query", panel.slowest_query_id], ["Latest query", panel.latest_query_id]];
       const createLink = ([label, id]) => createElement("a", { href: `#queries/${id}` }, label);
       setContent("panel-figures", ...createPanelFigures(panel));
@@ -60,13 +72,18 @@ export function createPanelPage(fingerprint) {
 }
 
 function createPanelFigures({ query_count, error_count, compute_micros, read_bytes, store_bytes, ...panel }) {
-  const errors = `${formatCount(error_count)} not answered`;
+  const errors = `${formatCount(error_count)} not answered, ${formatCount(panel.running_count)} running`;
   return [
     createFigure("Queries, last hour", formatCount(query_count), errors, error_count > 0 ? "failed" : ""),
     createFigure("p99", formatDuration(panel.p99_micros), `p50 ${formatDuration(panel.p50_micros)}`),
-    createFigure("CPU", formatDuration(compute_micros), `${formatDuration(compute_micros / query_count)} a query`),
+    createFigure("CPU", formatDuration(compute_micros), `${formatMeanCpu({ compute_micros, ...panel })} a query`),
     createFigure("Read", formatBytes(read_bytes), `${formatBytes(store_bytes)} from the store`),
   ];
+}
+
+/** A statement that was refused or rejected has no compute time. */
+function formatMeanCpu({ compute_micros, accepted_count }) {
+  return formatDuration(accepted_count > 0 ? compute_micros / accepted_count : null);
 }
 
 function createRankingTable({ by, rows }, orderField) {
@@ -77,10 +94,11 @@ function createRankingTable({ by, rows }, orderField) {
     [HEADINGS[by], (row) => createName(by, row.name), by === "panel" ? "" : "fill"],
     ...(by === "panel" ? [["SQL", createSql, "fill"]] : []),
     ["Queries", (row) => formatCount(row.query_count), "number"],
+    ["Running", (row) => (row.running_count > 0 ? formatCount(row.running_count) : null), "number"],
     ["Not answered", (row) => (row.error_count > 0 ? formatCount(row.error_count) : null), "number"],
     ["CPU", (row) => formatDuration(row.compute_micros), "number"],
     ["Share of CPU", createShare, "number"],
-    ["CPU a query", (row) => formatDuration(row.compute_micros / row.query_count), "number"],
+    ["CPU a query", formatMeanCpu, "number"],
     ["Read", (row) => formatBytes(row.read_bytes), "number"],
     ["From the store", (row) => formatBytes(row.store_bytes), "number"],
     ["p50", (row) => formatDuration(row.p50_micros), "number"],
@@ -88,7 +106,7 @@ function createRankingTable({ by, rows }, orderField) {
   ];
   const { true: named = [], false: remainder = [] } = Object.groupBy(rows, (row) => row.name !== null);
   named.sort((left, right) => right[orderField] - left[orderField]);
-  return createTable(columns, [...named.slice(0, SHOWN_ROW_COUNT), ...remainder], "No such query has finished.");
+  return createTable(columns, [...named.slice(0, SHOWN_ROW_COUNT), ...remainder], "No such query has run.");
 }
 
 function createName(by, name) {
@@ -99,7 +117,7 @@ function createName(by, name) {
 
 function describeRanking({ start_micros, missing_node_count, rows }) {
   const sentences = [
-    `Queries that have ended on the present nodes since ${formatTime(start_micros)}.`,
+    `Queries that are running, or have ended since ${formatTime(start_micros)}.`,
     "A panel is all queries with the same SQL apart from literals.",
     rows.length > SHOWN_ROW_COUNT && `Only the first ${SHOWN_ROW_COUNT} rows are shown.`,
     missing_node_count > 0 && `${formatQuantity(missing_node_count, "node")} did not answer.`,

@@ -100,6 +100,12 @@ export function abbreviateId(id) {
   return id.slice(0, 8);
 }
 
+/** The queries that share a manifest differ only in their index, which is bits 31 to 34 of the ID. */
+export function abbreviateQueryId(id) {
+  const index = (BigInt(`0x${id}`) >> 31n) & 15n;
+  return index > 0n ? `${abbreviateId(id)}.${index}` : abbreviateId(id);
+}
+
 export function formatCount(count) {
   return count.toLocaleString("en-US");
 }

@@ -1,6 +1,7 @@
 // Shows the page that the URL's fragment names, and refreshes it while it is visible.
 
-import { createCostPage, createPanelPage } from "./costs.js";
+import { createCostPage, createPanelPage, restoreCostSelection } from "./costs.js";
+import { enableDetails } from "./details.js";
 import { fetchDocument, showError } from "./requests.js";
 import { expandQueryId, overviewPage } from "./overview.js";
 import { createQueryPage } from "./query.js";
@@ -20,7 +21,7 @@ let searchTimer;
  * `getRefreshDelay(...documents)`, which returns milliseconds, or null if they are final.
  */
 function selectPage() {
-  const [, name, id] = location.hash.match(/^#(costs|panels|queries)(?:\/([0-9a-f]{4,32}))?$/) ?? [];
+  const [, name, id] = location.hash.match(/^#(costs|panels|queries)(?:\/([0-9a-f]{4,32}(?:\.\d+)?))?$/) ?? [];
   if (name === "costs") return createCostPage();
   if (name === "panels" && id) return createPanelPage(id);
   if (name !== "queries" || !id) return overviewPage;
@@ -65,4 +66,6 @@ document.getElementById("costs").addEventListener("input", ({ target }) => {
   clearTimeout(searchTimer);
   searchTimer = setTimeout(showPage, target.type === "search" ? SEARCH_DELAY_MILLIS : 0);
 });
+document.querySelectorAll(".chart").forEach(enableDetails);
+restoreCostSelection();
 showPage();

@@ -3,6 +3,7 @@
 import { createLatencyChart } from "./charts.js";
 import {
   abbreviateId,
+  abbreviateQueryId,
   countQueries,
   createElement,
   createFigure,
@@ -22,6 +23,7 @@ import {
   createFinishedTable,
   createNodeTable,
   createRunningTable,
+  createSlowestTable,
   getNodeState,
 } from "./tables.js";
 
@@ -80,14 +82,15 @@ function drawOverview(overview) {
   const omission = `Not listed: ${unlisted}, of other users or beyond the oldest.`;
   setContent("unlisted", unlistedCount > 0 ? omission : "");
   const listName = getCheckedValue("finished");
-  const createList = listName === "errors" ? createErrorTable : createFinishedTable;
+  const createList = { recent: createFinishedTable, errors: createErrorTable, slowest: createSlowestTable }[listName];
   setContent("finished", createList(overview[listName]));
 }
 
 /** Returns the ID of the one listed query that the pages abbreviate as `prefix`. */
 export function expandQueryId({ running, recent, errors, slowest }, prefix) {
   const ids = [running, recent, errors, slowest].flat().map((query) => query.query_id);
-  const matches = [...new Set(ids)].filter((id) => id.startsWith(prefix));
+  const abbreviated = ids.filter((id) => abbreviateQueryId(id) === prefix);
+  const matches = [...new Set(abbreviated.length > 0 ? abbreviated : ids.filter((id) => id.startsWith(prefix)))];
   if (matches.length === 1) return matches[0];
   if (matches.length > 1) throw new Error(`Several IDs begin with ${prefix}: ${matches.join(", ")}`);
   throw new Error(`No listed query's ID begins with ${prefix}. Use the full ID, from system.queries.`);
@@ -96,7 +99,8 @@ export function expandQueryId({ running, recent, errors, slowest }, prefix) {
 function drawCapacity({ bottleneck, lost_zones, summary }) {
   const hasCostlyQueries = ["cpu", "cache", "queries", "store", "metadata"].includes(bottleneck);
   const link = createElement("a", { href: "#costs" }, "Find the costly panels");
-  setContent("capacity", `${summary} `, hasCostlyQueries ? link : "");
+  const hint = ["errors", "quota"].includes(bottleneck) ? "See Errors, under Finished queries." : "";
+  setContent("capacity", `${summary} `, hasCostlyQueries ? link : hint);
   const isLimited = bottleneck !== null || lost_zones.length > 0;
   document.getElementById("capacity").classList.toggle("limited", isLimited);
 }

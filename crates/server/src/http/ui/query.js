@@ -3,6 +3,7 @@
 import { createTimeline } from "./charts.js";
 import {
   abbreviateId,
+  abbreviateQueryId,
   createBadge,
   createElement,
   createFigure,
@@ -31,7 +32,7 @@ export function createQueryPage(queryId) {
   let [previous, latest] = [null, null];
   return {
     id: "query",
-    title: `Query ${abbreviateId(queryId)}`,
+    title: `Query ${abbreviateQueryId(queryId)}`,
     urls: [`v1/queries/${queryId}/profile`],
     getRefreshDelay: ({ query }) => (query.state === "running" ? REFRESH_DELAY_MILLIS : null),
     draw(report) {

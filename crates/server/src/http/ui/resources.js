@@ -3,7 +3,9 @@
 import { createBar, createText, createTimeAxis } from "./charts.js";
 import { createElement, createShape, formatBytes, formatQuantity, formatShare, formatTime } from "./elements.js";
 
-const [ROW_HEIGHT, TITLE_HEIGHT, LEFT_MARGIN, RIGHT_MARGIN] = [78, 24, 66, 24];
+const [PLOT_HEIGHT, LEFT_MARGIN, RIGHT_MARGIN, CAPTION_MARGIN] = [54, 66, 24, 16];
+/** The height of a caption's line, and the width of the longest caption. */
+const [LINE_HEIGHT, CAPTION_WIDTH] = [14, 540];
 
 export function createCpuChart(overview, width) {
   return createZoneChart(overview, width, {
@@ -38,17 +40,21 @@ function createZoneChart(overview, width, { label, bars, lines, formatValue, des
   const sumBars = (interval) => Object.values(bars).reduce((sum, field) => sum + interval[field], 0);
   const getHighest = (interval) => Math.max(sumBars(interval), ...Object.values(lines).map((it) => interval[it]));
   const maximum = Math.max(...resources.map(getHighest), 1);
-  const height = zones.length * ROW_HEIGHT;
+  const captionWidth = width - 2 * CAPTION_MARGIN;
+  const captionHeight = LINE_HEIGHT * Math.ceil(CAPTION_WIDTH / captionWidth);
+  const rowHeight = captionHeight + 10 + PLOT_HEIGHT;
+  const height = zones.length * rowHeight;
   const chart = createShape("svg", { width, height: height + 26, role: "img", "aria-label": label });
 
   zones.forEach(([zone, intervals], index) => {
-    const [top, bottom] = [index * ROW_HEIGHT + TITLE_HEIGHT, (index + 1) * ROW_HEIGHT];
+    const [top, bottom] = [(index + 1) * rowHeight - PLOT_HEIGHT, (index + 1) * rowHeight];
     const getY = (value) => bottom - ((bottom - top) * value) / maximum;
     const latest = intervals.at(-1);
     const isLive = overview.nodes.some((node) => node.status && (node.zone ?? "") === zone);
-    const name = createShape("tspan", { class: "title" }, `${zone || (zones.length > 1 ? "No zone" : "All nodes")}: `);
+    const name = createElement("span", { class: "title" }, `${zone || (zones.length > 1 ? "No zone" : "All nodes")}: `);
     const state = isLive ? describeInterval(latest) : `no node answers, last sampled at ${formatTime(latest.start_micros)}`;
-    chart.append(createShape("text", { x: 16, y: top - 8 }, name, state));
+    const area = { x: CAPTION_MARGIN, y: top - captionHeight - 4, width: captionWidth, height: captionHeight };
+    chart.append(createShape("foreignObject", area, createElement("p", { class: "caption" }, name, state)));
     for (const y of [top, bottom]) {
       chart.append(createShape("line", { class: "grid", x1: LEFT_MARGIN, x2: width - RIGHT_MARGIN, y1: y, y2: y }));
     }

@@ -2,6 +2,7 @@
 
 import {
   abbreviateId,
+  abbreviateQueryId,
   createBadge,
   createElement,
   createMeter,
@@ -78,9 +79,15 @@ export function createRunningTable(queries, previousQueries, emptyText) {
   return createTable(columns, queries, emptyText);
 }
 
-export function createFinishedTable(queries) {
+const ERROR_COLUMN = [
+  "Error",
+  (query) => (query.error ? `${query.error.kind}: ${query.error.message}` : describeAbandonment(query)),
+  "message",
+];
+
+export function createFinishedTable(queries, queryColumns = QUERY_COLUMNS) {
   const columns = [
-    ...QUERY_COLUMNS,
+    ...queryColumns,
     ...WORK_COLUMNS,
     ["Stolen", (query) => query.stolen_task_count || null, "number"],
     ["Copied", (query) => query.copied_task_count || null, "number"],
@@ -88,12 +95,13 @@ export function createFinishedTable(queries) {
   return createTable(columns, queries, "No such query finished in the last hour.");
 }
 
+export function createSlowestTable(queries) {
+  const hasErrors = queries.some((query) => query.error !== null);
+  return createFinishedTable(queries, hasErrors ? QUERY_COLUMNS.toSpliced(3, 0, ERROR_COLUMN) : QUERY_COLUMNS);
+}
+
 export function createErrorTable(queries) {
-  const formatError = (query) => {
-    const text = query.error ? `${query.error.kind}: ${query.error.message}` : describeAbandonment(query);
-    return createElement("span", { title: text }, text);
-  };
-  const columns = QUERY_COLUMNS.toSpliced(3, 0, ["Error", formatError, "message"]);
+  const columns = QUERY_COLUMNS.toSpliced(3, 0, ERROR_COLUMN);
   return createTable(columns, queries, "No statement got an error in the last hour.");
 }
 
@@ -110,11 +118,13 @@ function createCancelButton(nodeId, statementId) {
   return button;
 }
 
-/** Only an accepted query has a page. */
-function createQueryLink({ query_id, state, driver }) {
+/** Only an accepted query has a page. Any other statement links to its panel. */
+function createQueryLink({ query_id, state, driver, fingerprint }) {
   if (state === "planning") return createCancelButton(driver, query_id);
-  if (["refused", "rejected", "abandoned"].includes(state)) return null;
-  const label = createElement("code", {}, abbreviateId(query_id));
+  if (["refused", "rejected", "abandoned"].includes(state)) {
+    return createElement("a", { href: `#panels/${fingerprint}` }, "Its panel");
+  }
+  const label = createElement("code", {}, abbreviateQueryId(query_id));
   return createElement("a", { href: `#queries/${query_id}` }, label);
 }
 
