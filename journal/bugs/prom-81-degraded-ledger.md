@@ -13,7 +13,6 @@ Both tests failed before.
 
 **Open**, with expected failures. No fix was tried, for lack of time.
 
-- A node whose ledger writes are slow stays ready, because the probe of the store's link is a read.
 - A second outage of the store can delay a driver's release beyond 5 s after its hand-off. It then counts as lost, and a long query fails with `57P02`.
   The ledger's records do not distinguish that from a driver that was cut off alone.
 

@@ -272,7 +272,8 @@ impl Ledger {
         action: UnloggedAction,
     ) -> Result<()> {
         let query_ids = keys::parse_manifest_ids(page);
-        let no_space = Error::new(ErrorKind::Unavailable, "the query log's store has no space left");
+        let no_space =
+            Error::new(ErrorKind::Unavailable, "the query log's store has no space left");
         let result = match action {
             KeepManifest => Err(no_space),
             AppendRow => log.log_queries(query_ids.clone()).await,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use shoal_core::{Error, Result};
 
 use crate::{ObjectIdentity, StoreTime};
@@ -90,7 +91,7 @@ pub trait RecordStore: Send + Sync {
 }
 
 /// An object that was read.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoredObject {
     /// Its content.
     pub bytes: Bytes,
@@ -99,7 +100,7 @@ pub struct StoredObject {
 }
 
 /// An object in a listing.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListEntry {
     /// The key, relative to the ledger's URL.
     pub key: String,

@@ -130,7 +130,8 @@ impl Capacity {
                 "some queries are slow although threads are free".to_owned()
             }
             Some(Bottleneck::Quota) => {
-                "a user or a group is at its limit of queries, which more nodes do not raise".to_owned()
+                "a user or a group is at its limit of queries, which more nodes do not raise"
+                    .to_owned()
             }
             Some(Bottleneck::Errors) => "queries get errors".to_owned(),
             Some(Bottleneck::Clients) => "clients stop waiting within the objective".to_owned(),
@@ -179,7 +180,8 @@ impl Symptoms {
         let count_dashboards = |cause: &ErrorCause| {
             dashboards.and_then(|it| it.cause_counts.get(cause)).copied().unwrap_or(0)
         };
-        let abandoned_share = compute_dashboard_share(dashboards.map_or(0, |it| it.abandonment_count));
+        let abandoned_share =
+            compute_dashboard_share(dashboards.map_or(0, |it| it.abandonment_count));
         let cancelled_share = compute_dashboard_share(count_dashboards(&ErrorCause::CancelRequest));
         let timeout_share = compute_dashboard_share(count_dashboards(&ErrorCause::Timeout));
         let error_effect = describe_errors(dashboards).or_else(|| {
@@ -229,7 +231,16 @@ impl Symptoms {
         // These two only repeat what another query, or an unknown step, waits for.
         let is_specific = |it: &Activity| !matches!(it, Activity::Following | Activity::Unfinished);
         let activity = breakdown.rank_activities().map(|(it, _)| it).find(is_specific);
-        Self { resources, refused_share, is_quota_reached, has_errors, is_late, is_isolated, effects, activity }
+        Self {
+            resources,
+            refused_share,
+            is_quota_reached,
+            has_errors,
+            is_late,
+            is_isolated,
+            effects,
+            activity,
+        }
     }
 
     fn get_utilization(&self) -> f32 {

@@ -125,7 +125,10 @@ impl Monitor {
         };
         // It may take tens of milliseconds.
         let costs = tokio::task::spawn_blocking(move || {
-            sources.iter().map(|(id, it)| (*id, it.get_version(), it.group_costs(&request))).collect()
+            sources
+                .iter()
+                .map(|(id, it)| (*id, it.get_version(), it.group_costs(&request)))
+                .collect()
         });
         costs.await.map_err(|error| Error::internal(error.to_string()))
     }

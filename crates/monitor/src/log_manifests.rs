@@ -39,7 +39,12 @@ impl ManifestLogger {
         (store, directory): (Arc<dyn ObjectStore>, Path),
         ledger: Arc<dyn LogLedger>,
     ) -> Self {
-        Self { files: LogFiles::new(store, directory), ledger, history, buffered_records: Mutex::default() }
+        Self {
+            files: LogFiles::new(store, directory),
+            ledger,
+            history,
+            buffered_records: Mutex::default(),
+        }
     }
 
     /// Returns the earlier of the store's date and the wall clock's.
@@ -66,8 +71,10 @@ impl ManifestLogger {
     pub(crate) async fn spool_buffered_rows(&self) -> Result<()> {
         let records = self.buffered_records.lock().clone();
         let query_ids: HashSet<_> = records.iter().map(|it| it.query_id).collect();
-        try_join_all(group_by_retention(records).map(|(days, it)| self.files.write_spool(it, days)))
-            .await?;
+        try_join_all(
+            group_by_retention(records).map(|(days, it)| self.files.write_spool(it, days)),
+        )
+        .await?;
         self.buffered_records.lock().retain(|it| !query_ids.contains(&it.query_id));
         Ok(())
     }
@@ -76,7 +83,9 @@ impl ManifestLogger {
     async fn complete_series(&self, series: Series, mut query_ids: Vec<QueryId>) -> Result<()> {
         self.files.remove_logged_ids(series, &mut query_ids).await?;
         let mut result = Ok(());
-        let reads = stream::iter(query_ids).map(|it| self.read_record(it)).buffer_unordered(READ_CONCURRENCY);
+        let reads = stream::iter(query_ids)
+            .map(|it| self.read_record(it))
+            .buffer_unordered(READ_CONCURRENCY);
         let mut batches = reads.chunks(PAGE_SIZE);
         while let Some(batch) = batches.next().await {
             let mut records = Vec::new();

@@ -144,7 +144,7 @@ impl Monitor {
             self.recent_members.record_members(&self.node.list_members(), self.node.list_zones());
             let replication = self.send_replicas(&confirmations, false);
             (confirmations, (), ()) =
- tokio::join!(replication, self.send_costs(), self.send_foreign_outcomes());
+                tokio::join!(replication, self.send_costs(), self.send_foreign_outcomes());
         }
     }
 

@@ -925,7 +925,8 @@ async fn lost_zone_keeps_its_samples_and_a_pause_is_recorded() {
 async fn costs_outlast_the_replacement_of_every_node() {
     let cluster = TestCluster::start(8);
     *cluster.departed.lock() = (4..8).map(NodeId).collect();
-    let start_replication = |index: usize| tokio::spawn(cluster.monitors[index].clone().run_replication());
+    let start_replication =
+        |index: usize| tokio::spawn(cluster.monitors[index].clone().run_replication());
     let mut replications = Vec::from_iter((0..4).map(start_replication));
     let mut expected_count = 0;
     for index in 0..4 {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::future::ready;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
@@ -21,7 +22,7 @@ use shoal_ledger::{
 use shoal_storage::{
     Storage, attribute_to_store, is_directory_bucket, is_failed_precondition, is_out_of_space,
 };
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::control::report_shutdown;
 
@@ -33,6 +34,8 @@ const MAX_CONCURRENT_LOCAL_WRITES: usize = 128;
 const LOCAL_DELETE_CONCURRENCY: usize = 10;
 /// The store counts as full for this long after a refusal. It exceeds the backoff of a retry.
 const FULL_STORE_PERIOD: Duration = Duration::from_millis(1500);
+/// A write of a few bytes that takes longer is slow.
+pub(crate) const SLOW_WRITE_LATENCY: Duration = Duration::from_secs(1);
 /// Begins the message of each such refusal.
 const NO_SPACE_PREFIX: &str = "no space left: ";
 
@@ -49,6 +52,7 @@ pub(crate) struct LedgerStore {
     write_permits: Arc<Semaphore>,
     /// When the store last refused a write for lack of space.
     out_of_space_at: Mutex<Option<Instant>>,
+    slow_write: Arc<Notify>,
 }
 
 impl LedgerStore {
@@ -66,7 +70,13 @@ impl LedgerStore {
             mount_check_permits: Semaphore::new(MAX_CONCURRENT_MOUNT_CHECKS).into(),
             write_permits: Semaphore::new(MAX_CONCURRENT_LOCAL_WRITES).into(),
             out_of_space_at: Mutex::default(),
+            slow_write: Arc::default(),
         })
+    }
+
+    /// It is notified when a conditional create has been in flight for [`SLOW_WRITE_LATENCY`].
+    pub(crate) fn get_slow_write_signal(&self) -> Arc<Notify> {
+        Arc::clone(&self.slow_write)
     }
 
     /// Sends `request`, which needs one of `permits` if the ledger is local.
@@ -207,7 +217,15 @@ impl RecordStore for LedgerStore {
         let (store, path) = (Arc::clone(&self.store), self.resolve_key(key));
         let create =
             async move { store.put_opts(&path, value.into(), PutMode::Create.into()).await };
-        match self.send_with_permit(&self.write_permits, create).await? {
+        let mut create = pin!(self.send_with_permit(&self.write_permits, create));
+        let result = match tokio::time::timeout(SLOW_WRITE_LATENCY, &mut create).await {
+            Ok(result) => result,
+            Err(_) => {
+                self.slow_write.notify_one();
+                create.await
+            }
+        };
+        match result? {
             Err(error) if is_failed_precondition(&error) => {
                 Err(Error::new(ErrorKind::AlreadyExists, error.to_string()))
             }

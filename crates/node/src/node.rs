@@ -29,6 +29,7 @@ use crate::control::query_counts::QueryCounter;
 use crate::control::{ControlHandle, ControlLoop, NodeState};
 use crate::forwarding::catalog::CatalogRouter;
 use crate::forwarding::queries::Forwarder;
+use crate::forwarding::store_requests::{RelayedStore, allow_relay};
 use crate::grant_history::{GrantHistory, GrantMode};
 use crate::ledger_store::LedgerStore;
 use crate::listeners::{bind_listener, check_peer_secret};
@@ -134,11 +135,14 @@ impl Node {
             options.get_file_index_bytes(),
         )
         .await?;
-        let ledger_store = Arc::new(LedgerStore::open(&storage, &options.ledger_url)?);
+        let ledger_store = LedgerStore::open(&storage, &options.ledger_url)?;
         if options.allows_writes {
             ledger_store.check_parent_directory().await?;
         }
-        let ledger = Ledger::new(id, ledger_store).with_hedging(is_hedging_enabled);
+        let slow_write = ledger_store.get_slow_write_signal();
+        let ledger_store =
+            Arc::new(RelayedStore { direct: ledger_store, forwarder: Default::default() });
+        let ledger = Ledger::new(id, ledger_store.clone()).with_hedging(is_hedging_enabled);
         let ledger = Arc::new(ledger.with_file_limit(options.result_storage_limit_bytes));
 
         let result_retention = options.result_retention.max(MIN_RETENTION);
@@ -242,12 +246,13 @@ impl Node {
         };
         let backends = Arc::new(Backends::with_peers(peers));
         let forwarder =
-            Arc::new(Forwarder::new(cluster.clone(), control.clone(), Arc::clone(&ledger)));
+            Forwarder::new(cluster.clone(), control.clone(), (Arc::clone(&ledger), ledger_store));
         let store_access = Arc::new(StoreAccessChecker::new(
             storage.clone(),
             ledger.clone(),
             forwarder.clone(),
             control.clone(),
+            slow_write,
         ));
         store_access.install_mount_verifier();
         let limiter =
@@ -326,7 +331,7 @@ impl Node {
             move |driver, query_id| Arc::clone(&forwarder).fence_result(driver, query_id);
         tasks.spawn(Arc::clone(&ledger).delete_unused_files(fail_query, fence_driver).map(Ok));
         tasks.spawn(Arc::clone(&ledger).maintain_reserved_space().map(Ok));
-        tasks.spawn(Arc::clone(&ledger).maintain_leases().map(Ok));
+        tasks.spawn(allow_relay(Arc::clone(&ledger).maintain_leases()).map(Ok));
         tasks.spawn(Arc::clone(&ledger).record_wall_steps().map(Ok));
         tasks.spawn(result_index.run_replication().map(Ok));
         tasks.spawn(sharing.serve_followers(followers).map(Ok));

@@ -7,11 +7,13 @@ import time
 
 import pytest
 import requests
+import trino
+from adbc_driver_flightsql import dbapi
 
 from faults.test_hand_offs import ARGUMENTS, ENDLESS_QUERY, get_status
 from ledger.test_ledger_retention import fetch_result, start_proxied_node
 from support.http_mocks import forward_request
-from support.local_nodes import LocalNodes, is_ready, run_query, submit_query
+from support.local_nodes import LocalNodes, connect_postgres, is_ready, run_query, submit_query
 from support.nodes import LOG_NAME, wait_until
 
 THROTTLED_REPLY = 503, {}, b"<Error><Code>SlowDown</Code></Error>"
@@ -94,9 +96,6 @@ def test_one_throttled_manifest_withdraws_no_node(binary_directory, store):
         assert "takes no work" not in (store.root / LOG_NAME).read_text()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="PROM-81: the store's probe is a read"
-)
 def test_node_whose_ledger_writes_are_slow_forwards_its_queries(start_pair):
     is_slow = threading.Event()
     healthy, faulty = start_pair(
@@ -110,6 +109,51 @@ def test_node_whose_ledger_writes_are_slow_forwards_its_queries(start_pair):
         time.sleep(1)
 
     assert set(drivers[1:]) == {healthy["id"]}
+    assert not is_ready(faulty)
+    is_slow.clear()
+    wait_until(
+        lambda: get_status(healthy, submit_query(faulty, "SELECT 1"))["driver"] == faulty["id"]
+    )
+
+
+def test_slow_writes_of_the_whole_store_withdraw_no_node(binary_directory, store):
+    is_slow = threading.Event()
+
+    def create_reply(request, body):
+        time.sleep(1.5 * (is_slow.is_set() and request.command == "PUT"))
+        return forward_request(store, request, body)
+
+    with LocalNodes(binary_directory, store.root, "s3:/") as nodes:
+        pair = [start_proxied_node(nodes, store, create_reply) for _ in range(2)]
+        nodes.wait_for_members()
+        is_slow.set()
+        for number in range(4):
+            assert run_query(pair[0], f"SELECT {number}") == [(number,)]
+        assert "takes no work" not in (store.root / LOG_NAME).read_text()
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True], ids=["idle", "withdrawn"])
+def test_refused_node_serves_temporary_tables_uploads_and_long_statements(start_pair, is_withdrawn):
+    is_refused = threading.Event()
+    _, faulty = start_pair(
+        lambda it: (403, {}, b"") if is_refused.is_set() and "/ledger" in it.path else None,
+        arguments=["--flight-listen=127.0.0.1:0", "--result-storage-limit=1GiB"],
+    )
+    is_refused.set()
+    if is_withdrawn:
+        wait_until(lambda: run_query(faulty, "SELECT 1") and not is_ready(faulty))
+
+    with connect_postgres(faulty) as connection, connection.cursor() as cursor:
+        cursor.execute("CREATE TEMP TABLE uploaded (n bigint)")
+        with cursor.copy("COPY uploaded FROM STDIN") as copy:
+            copy.write("1\n" * 50_000)
+        cursor.execute("CREATE TEMP TABLE copied AS SELECT md5(n::text) FROM uploaded")
+        assert cursor.execute("SELECT count(md5) FROM copied").fetchall() == [(50_000,)]
+    with dbapi.connect(f"grpc://{faulty['flight']}", autocommit=True) as it, it.cursor() as cursor:
+        cursor.execute("CREATE TEMP TABLE t AS SELECT 7 AS n")
+        assert cursor.execute("SELECT n FROM t").fetchall() == [(7,)]
+    with trino.dbapi.connect(f"http://{faulty['http']}", user="analyst") as connection:
+        assert connection.cursor().execute(f"SELECT 8 /* {'x' * 9000} */").fetchall() == [[8]]
 
 
 @pytest.mark.xfail(

@@ -13,10 +13,18 @@ import psycopg
 import pytest
 import requests
 from playwright.sync_api import Page, expect
+from urllib3.util import make_headers
 
 from faults.test_hand_offs import has_exited
 from support.browser import TIMEOUT_MILLIS, requires_chromium, run_browser
-from support.local_nodes import PASSWORD, LocalNodes, call_api, connect_postgres, run_query, submit_query
+from support.local_nodes import (
+    PASSWORD,
+    LocalNodes,
+    call_api,
+    connect_postgres,
+    run_query,
+    submit_query,
+)
 from support.nodes import get_metric, wait_until
 from support.slow_clients import ENDLESS_QUERY, abandon_request
 
@@ -219,6 +227,7 @@ def test_quota_is_not_a_lack_of_cpu(nodes, page):
     nodes.write_users(dashboard='workload_class = "dashboard", max_queries = 1', analyst="")
     node = nodes.start_node("--threads=8", "--dashboard-latency-objective=10m")
     submit_query(node, ENDLESS_QUERY, "dashboard")
+    page.set_extra_http_headers(make_headers(basic_auth=f"analyst:{PASSWORD}"))
     with send_dashboards(node, "SELECT {}", 1):
         page.goto(f"http://{node['http']}")
         expect(page.locator("#capacity")).to_contain_text("exceed max_queries")

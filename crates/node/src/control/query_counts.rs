@@ -13,7 +13,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shoal_cluster::Cluster;
-use shoal_core::{NodeId, QueryCountLimit, QueryId, Result, split_user_name};
+use shoal_core::{NodeId, QueryId, Result, split_user_name};
 use shoal_monitor::report_query_quota;
 use shoal_scheduler::Scheduler;
 use shoal_sql::Session;

@@ -2,3 +2,4 @@
 
 pub(crate) mod catalog;
 pub(crate) mod queries;
+pub(crate) mod store_requests;

@@ -39,6 +39,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::control::ControlHandle;
 use crate::control::waiters::{Acceptance, UnconfirmedCommit};
+use crate::forwarding::store_requests::{RelayedStore, StoreRequest};
 use crate::peers::requests::{RequestKind, send_request};
 use crate::readiness::store_access::may_be_local_fault;
 use crate::submission::acceptance::{Preparation, convert_lookup};
@@ -75,6 +76,7 @@ enum Request {
     FenceResult(QueryId),
     ProbeAccess { url: String, table_name: Option<String> },
     ProbeLedger,
+    Store(StoreRequest),
 }
 
 /// A [`QueryRequest`] with the grants and policies that the client's node gave it. The receiver's own
@@ -108,6 +110,7 @@ pub(crate) struct Forwarder {
     cluster: Cluster,
     control: ControlHandle,
     ledger: Arc<Ledger>,
+    store: Arc<RelayedStore>,
     /// The peer that received each forwarded query.
     substitutes: Cache<QueryId, NodeId>,
     /// Of the queries that peers have forwarded.
@@ -115,14 +118,22 @@ pub(crate) struct Forwarder {
 }
 
 impl Forwarder {
-    pub(crate) fn new(cluster: Cluster, control: ControlHandle, ledger: Arc<Ledger>) -> Self {
-        Self {
+    /// `store` is that of `ledger`.
+    pub(crate) fn new(
+        cluster: Cluster,
+        control: ControlHandle,
+        (ledger, store): (Arc<Ledger>, Arc<RelayedStore>),
+    ) -> Arc<Self> {
+        let forwarder = Arc::new(Self {
             cluster,
             control,
             ledger,
+            store,
             substitutes: Cache::new(REMEMBERED_QUERY_COUNT),
             cancellations: Cache::new(REMEMBERED_QUERY_COUNT),
-        }
+        });
+        _ = forwarder.store.forwarder.set(Arc::downgrade(&forwarder));
+        forwarder
     }
 
     /// Returns false while this node is slow, draining, cut off or withdrawn.
@@ -142,6 +153,14 @@ impl Forwarder {
         send_request(&self.cluster, peer, RequestKind::Catalog, &request).await
     }
 
+    pub(super) async fn send_store_request<T: DeserializeOwned>(
+        &self,
+        peer: NodeId,
+        request: StoreRequest,
+    ) -> Result<T> {
+        self.call_peer(peer, &Request::Store(request)).await
+    }
+
     /// Returns the peer that should run a new query, or `None` if this node must.
     async fn choose_substitute(&self, class: WorkloadClass) -> Option<NodeId> {
         if self.control.state.borrow().drives_class[class as usize] {
@@ -151,7 +170,7 @@ impl Forwarder {
         self.control.inspect_scheduler(move |it| it.choose_driver(class, key)).await.ok()?
     }
 
-    async fn has_store_fault(&self) -> bool {
+    pub(super) async fn has_store_fault(&self) -> bool {
         !self.is_available()
             && self.control.inspect_scheduler(|it| it.has_store_fault()).await.unwrap_or(false)
     }
@@ -338,7 +357,7 @@ impl Forwarder {
         }
     }
 
-    async fn find_substitute(&self) -> Option<NodeId> {
+    pub(super) async fn find_substitute(&self) -> Option<NodeId> {
         let key = rand::random();
         self.control.inspect_scheduler(move |it| it.find_substitute(key)).await.ok()?
     }
@@ -560,6 +579,7 @@ impl NodeService {
                 encode_value(&self.ledger.read_result_file(&file).await?)
             }
             Request::FenceResult(query_id) => encode_value(&self.ledger.fence_result(query_id)),
+            Request::Store(request) => self.forwarder.store.serve_request(request).await?,
             Request::ProbeLedger => encode_value(&self.store_access.probe_ledger_briefly().await),
             Request::ProbeAccess { url, table_name } => encode_value(
                 &self.storage.for_table(table_name.map(Arc::from)).probe_access(&url).await,

@@ -11,6 +11,7 @@ use shoal_sql::{
 use shoal_writer::{RowSource, SavedRows, SavedTable, define_columns};
 
 use crate::forwarding::queries::Forwarder;
+use crate::forwarding::store_requests::allow_relay;
 use crate::submission::owners::QueryOwners;
 
 pub(crate) struct SavedRelations {
@@ -29,7 +30,8 @@ impl SavedRelations {
         let (schema, rows) = match (name.namespace == SAVED_RESULT_NAMESPACE, &name.version) {
             (true, TableVersion::Named(query_id)) => {
                 let rows = self.wait_for_rows(session, query_id.parse()?).await?;
-                (define_columns(&*rows.read_schema(&self.ledger).await?, None)?, rows)
+                let schema = allow_relay(rows.read_schema(&self.ledger)).await?;
+                (define_columns(&schema, None)?, rows)
             }
             (true, _) => {
                 let message = "the argument of query_result must be a constant query ID";

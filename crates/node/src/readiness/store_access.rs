@@ -2,7 +2,8 @@
 //!
 //! No error of the store tells whether it is a file's or this node's, so peers are asked to read the
 //! same URL. A file that most nodes cannot read withdraws none. A node whose ledger writes fail always
-//! withdraws, but fails readiness only if those of its peers succeed.
+//! withdraws, but fails readiness only if those of its peers succeed. So does one whose writes alone are
+//! slow, which the scheduler's probe, a read, does not show.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,11 +15,12 @@ use shoal_core::{Error, ErrorKind, Result};
 use shoal_ledger::Ledger;
 use shoal_scheduler::Event;
 use shoal_storage::{FailedRead, PROBE_TIMEOUT, Storage};
-use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::control::ControlHandle;
 use crate::forwarding::queries::Forwarder;
+use crate::ledger_store::SLOW_WRITE_LATENCY;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -27,6 +29,7 @@ pub(crate) struct StoreAccessChecker {
     ledger: Arc<Ledger>,
     forwarder: Arc<Forwarder>,
     control: ControlHandle,
+    slow_write: Arc<Notify>,
     state: Mutex<State>,
 }
 
@@ -49,6 +52,7 @@ enum AccessFault {
     UnreadableUrl(FailedRead),
     /// Successful reads do not show that this has ended.
     RefusedLedgerWrite,
+    SlowLedgerWrite,
 }
 
 impl StoreAccessChecker {
@@ -57,6 +61,7 @@ impl StoreAccessChecker {
         ledger: Arc<Ledger>,
         forwarder: Arc<Forwarder>,
         control: ControlHandle,
+        slow_write: Arc<Notify>,
     ) -> Self {
         let state = State {
             failures: storage.watch_failures(),
@@ -66,7 +71,7 @@ impl StoreAccessChecker {
             fault: None,
         };
 
-        Self { storage, ledger, forwarder, control, state: state.into() }
+        Self { storage, ledger, forwarder, control, slow_write, state: state.into() }
     }
 
     /// Makes [`Storage::check_mount`] compare this node with its peers.
@@ -90,7 +95,47 @@ impl StoreAccessChecker {
 
     /// Runs for as long as the node does.
     pub(crate) async fn run_checks(self: Arc<Self>) {
-        tokio::join!(self.maintain_withdrawal(), self.locate_ledger_faults());
+        tokio::join!(
+            self.maintain_withdrawal(),
+            self.locate_ledger_faults(),
+            self.check_slow_writes()
+        );
+    }
+
+    async fn check_slow_writes(&self) {
+        loop {
+            self.slow_write.notified().await;
+            let is_withdrawn = self.state.lock().fault.is_some();
+            if !is_withdrawn && self.are_only_local_writes_slow().await {
+                let message = "writes to the ledger are much slower than those of its peers";
+                let (error, mut state) =
+                    (Error::new(ErrorKind::Unavailable, message), self.state.lock());
+                if state.fault.is_none() {
+                    self.withdraw_node(&mut state, AccessFault::SlowLedgerWrite, &error);
+                }
+            }
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Returns whether a test write is slow, while a read and the test writes of most peers are fast.
+    async fn are_only_local_writes_slow(&self) -> bool {
+        let (nonce, ledger) = (rand::random(), Arc::clone(&self.ledger));
+        let (written, is_written) = tokio::sync::oneshot::channel();
+        tokio::spawn(async move {
+            _ = written.send(ledger.write_challenge(nonce).await);
+            ledger.delete_challenge(nonce).await
+        });
+        if timeout(SLOW_WRITE_LATENCY, is_written).await.is_ok() || self.ledger.is_store_full() {
+            return false;
+        }
+        let started_at = Instant::now();
+        let (read, peer_writes) =
+            tokio::join!(self.ledger.has_challenge(nonce), self.forwarder.probe_ledger_at_peers());
+        // A peer's probe has four requests.
+        read.is_ok()
+            && has_majority_above(&peer_writes, 0)
+            && started_at.elapsed() < SLOW_WRITE_LATENCY
     }
 
     async fn locate_ledger_faults(self: &Arc<Self>) {
@@ -137,6 +182,7 @@ impl StoreAccessChecker {
                     self.find_local_error(read).await.is_none()
                 }
                 Some(AccessFault::RefusedLedgerWrite) => self.probe_ledger_write().await.is_ok(),
+                Some(AccessFault::SlowLedgerWrite) => !self.are_only_local_writes_slow().await,
             };
             if has_recovered {
                 tracing::info!("this node has the same access to the store as its peers again");
@@ -177,7 +223,9 @@ impl StoreAccessChecker {
 
     /// Returns whether the store is known to treat this node worse than its peers.
     pub(crate) fn has_local_fault(&self) -> bool {
-        self.has_table_fault() || self.state.lock().is_ledger_fault_local
+        let state = self.state.lock();
+        matches!(state.fault, Some(AccessFault::UnreadableUrl(_) | AccessFault::SlowLedgerWrite))
+            || state.is_ledger_fault_local
     }
 
     /// Returns whether this node has withdrawn because of a table's file.

@@ -12,6 +12,7 @@ use shoal_server::{PageOutcome, PollingService, TokenKeys};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
+use crate::forwarding::store_requests::allow_relay;
 use crate::submission::results::estimate_transfer_bytes;
 use crate::submission::service::NodeService;
 
@@ -42,7 +43,8 @@ impl PollingService for NodeService {
 
     async fn get_token_keys(&self) -> Result<TokenKeys> {
         let derive_keys = || async {
-            let stored_key = self.ledger.get_or_create_token_key(rand::random()).await?;
+            let stored_key =
+                allow_relay(self.ledger.get_or_create_token_key(rand::random())).await?;
             let mut hash = Sha256::new().chain_update(stored_key);
             let recovery_key = hash.clone().chain_update("shoal recovery tokens").finalize().into();
             if let Some(secret) = &self.token_key.peer_secret {
@@ -54,11 +56,11 @@ impl PollingService for NodeService {
     }
 
     async fn save_statement(&self, query_id: QueryId, statement: Bytes) -> Result<()> {
-        self.ledger.write_statement(query_id, &statement).await
+        allow_relay(self.ledger.write_statement(query_id, &statement)).await
     }
 
     async fn load_statement(&self, query_id: QueryId) -> Result<Bytes> {
-        self.ledger.read_statement(query_id).await
+        allow_relay(self.ledger.read_statement(query_id)).await
     }
 
     async fn find_or_abort_write(&self, query_id: QueryId) -> Result<bool> {

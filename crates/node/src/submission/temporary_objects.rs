@@ -12,9 +12,12 @@ use shoal_core::{Error, ErrorKind, QueryId, Result};
 use shoal_ledger::{MAX_CLOCK_SKEW, Period, SessionVersion};
 use shoal_server::{QueryRequest, WriteService};
 use shoal_sql::{OnCommit, Session, TemporaryObject, TemporaryObjects, WriteAction};
-use shoal_writer::{SavedRows, apply_temporary_write, define_columns, limit_inline_rows, remove_computed_scales};
+use shoal_writer::{
+    SavedRows, apply_temporary_write, define_columns, limit_inline_rows, remove_computed_scales,
+};
 
 use crate::forwarding::queries::{decode_value, encode_value};
+use crate::forwarding::store_requests::allow_relay;
 use crate::submission::service::NodeService;
 
 #[async_trait]
@@ -44,7 +47,7 @@ impl WriteService for NodeService {
         };
         let source = match target.1.action {
             WriteAction::CreateTable { .. } if query_id.is_some() => {
-                rows.read_schema(&self.ledger).await?
+                allow_relay(rows.read_schema(&self.ledger)).await?
             }
             WriteAction::CreateTable { .. } | WriteAction::CreateView { .. } => {
                 let planner = Arc::clone(&self.planner);
@@ -57,7 +60,8 @@ impl WriteService for NodeService {
             _ => Arc::new(Schema::empty()),
         };
         let (row_count, files) = (rows.get_row_count(), (&*self.ledger, self.create_query_id()));
-        let objects = apply_temporary_write(session, target, (&source, rows), files).await?;
+        let objects =
+            allow_relay(apply_temporary_write(session, target, (&source, rows), files)).await?;
         let stored_bytes = objects.measure_stored_bytes();
         if row_count > 0 && stored_bytes > self.temporary_limit_bytes {
             let message = format!(
@@ -98,13 +102,14 @@ impl WriteService for NodeService {
     ) -> Result<TemporaryObject> {
         let (limit_bytes, file_id) = (self.temporary_limit_bytes, self.create_query_id());
         let schema = define_columns(&schema, None)?;
-        let rows = SavedRows::save_upload(batches, limit_bytes, &self.ledger, file_id).await?;
+        let rows = allow_relay(SavedRows::save_upload(batches, limit_bytes, &self.ledger, file_id))
+            .await?;
         rows.create_object(schema, OnCommit::default())
     }
 
     async fn delete_upload(&self, upload: &TemporaryObject) {
         if let Ok(rows) = SavedRows::from_object(upload) {
-            rows.delete_files(&self.ledger).await;
+            allow_relay(rows.delete_files(&self.ledger)).await;
         }
     }
 
@@ -128,11 +133,12 @@ impl WriteService for NodeService {
         }
         // Each change stores the whole state, and the earlier ones stay until they expire.
         let mut objects = session.get_temporary_objects()?.clone();
-        limit_inline_rows(&mut objects, &self.ledger, self.create_query_id()).await?;
+        allow_relay(limit_inline_rows(&mut objects, &self.ledger, self.create_query_id())).await?;
         // The ID distinguishes equal changes of concurrent calls. Readers decode only `objects`.
         let state = encode_value(&(&objects, self.create_query_id()));
         let content = (&state[..], list_owner_ids(&objects)?);
-        if !self.ledger.create_session_state(version, session.get_user(), content).await? {
+        let write = self.ledger.create_session_state(version, session.get_user(), content);
+        if !allow_relay(write).await? {
             let message = "another call has changed the session's temporary objects meanwhile";
             return Err(Error::new(ErrorKind::WriteConflict, message));
         }
@@ -140,7 +146,7 @@ impl WriteService for NodeService {
     }
 
     async fn load_session(&self, user: &str, token: &str) -> Result<(String, TemporaryObjects)> {
-        let state = self.ledger.read_session_state(parse_token(token)?, user).await?;
+        let state = allow_relay(self.ledger.read_session_state(parse_token(token)?, user)).await?;
         let (version, state) = state.ok_or_else(|| {
             let message = format!(
                 "user {user:?} has no session {token}, or its temporary objects have expired: connect again"
@@ -152,7 +158,9 @@ impl WriteService for NodeService {
         if !self.ledger.is_recent_id(version.session_id) {
             let (ledger, owner_ids) = (Arc::clone(&self.ledger), list_owner_ids(&objects)?);
             // No statement waits for the renewal, and the next call repeats one that has failed.
-            tokio::spawn(async move { ledger.renew_session(version, owner_ids).await });
+            tokio::spawn(allow_relay(
+                async move { ledger.renew_session(version, owner_ids).await },
+            ));
         }
         Ok((format_token(version), objects))
     }
