@@ -42,4 +42,4 @@ pub use request_memory::RequestMemory;
 pub use service::{QueryRequest, QueryResult, QueryService};
 pub use tls::Tls;
 pub use users::{UserOptions, UserRights, Users};
-pub use writes::{WriteService, report_unknown_outcome};
+pub use writes::{UploadBatch, WriteService, report_unknown_outcome};

@@ -1,9 +1,11 @@
-//! Bounds the memory that clients' input takes before it becomes a query, or between queries.
+//! Bounds the memory that clients' input takes before it becomes a query or between queries, and that
+//! of the encoding of their results.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_core::{Error, ErrorKind, Result};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::{Permit, Quota};
 
@@ -17,6 +19,13 @@ const BYTES_PER_MESSAGE_BYTE: usize = 3;
 const UPLOAD_BYTES: usize = 32 << 20;
 /// The peak of a statement's tokens and trees.
 const BYTES_PER_SQL_BYTE: usize = 400;
+
+/// The quota's reserve must fit one page of Trino's protocol.
+const MIN_ENCODED_BYTES: usize = 80 << 20;
+/// The unit of [`CodecQuotas::buffers`].
+const BUFFER_PERMIT_BYTES: usize = 64 << 10;
+/// One user of [`CodecQuotas::buffers`] may take this many times the whole, and then runs alone.
+const MAX_BUFFER_FACTOR: usize = 5;
 
 /// The quotas of one node. A request takes them in the order of the fields, and waits only for the
 /// first four, so that no requests wait for each other.
@@ -34,12 +43,15 @@ pub struct RequestMemory {
     trees: Arc<Quota>,
     /// The text of prepared statements, the values of portals, and savepoints.
     sessions: Arc<Quota>,
+    codecs: Arc<CodecQuotas>,
 }
 
 impl RequestMemory {
     /// Creates the quotas of a node that may use `limit_bytes` in all.
     pub fn new(limit_bytes: u64) -> Self {
         let create_quota = |divisor| Quota::new((limit_bytes / divisor) as usize);
+        let buffer_permit_count = limit_bytes / 8 / BUFFER_PERMIT_BYTES as u64;
+        let buffer_permit_count = u32::try_from(buffer_permit_count).unwrap_or(u32::MAX);
         Self {
             messages: create_quota(16),
             uploads: create_quota(8),
@@ -47,7 +59,17 @@ impl RequestMemory {
             parsing: create_quota(8),
             trees: create_quota(32),
             sessions: create_quota(16),
+            codecs: Arc::new(CodecQuotas {
+                buffers: Arc::new(Semaphore::new(buffer_permit_count as usize)),
+                buffer_permit_count,
+                read_ahead: create_quota(32),
+                encoded: Quota::new(MIN_ENCODED_BYTES.max((limit_bytes / 8) as usize)),
+            }),
         }
+    }
+
+    pub(crate) fn open_codec(&self, user: &str) -> CodecMemory {
+        CodecMemory { user: user.into(), quotas: Arc::clone(&self.codecs) }
     }
 
     /// Waits until there is room to read a message of `size_bytes`.
@@ -100,6 +122,59 @@ async fn wait_for_share(quota: &Arc<Quota>, user: &str, size_bytes: usize) -> Re
             "this node has no memory for another large statement, parameter or upload: retry";
         Error::new(ErrorKind::Busy, message)
     })
+}
+
+#[derive(Debug)]
+struct CodecQuotas {
+    /// The working memory of conversions. No holder waits for a client, so the queue needs no timeout.
+    buffers: Arc<Semaphore>,
+    buffer_permit_count: u32,
+    /// The chunks that are encoded before their client asks for them.
+    read_ahead: Arc<Quota>,
+    /// What stays in memory until its client has read it: Trino's pages, and Parquet's footers.
+    encoded: Arc<Quota>,
+}
+
+/// Charges the encoding of one result, or the decoding of one upload. Cheap to clone.
+#[derive(Clone)]
+pub(crate) struct CodecMemory {
+    user: Arc<str>,
+    quotas: Arc<CodecQuotas>,
+}
+
+impl CodecMemory {
+    /// Waits for `size_bytes` of working memory for `noun`. The holder must not wait for a client.
+    pub(crate) async fn reserve_buffers(
+        &self,
+        noun: &str,
+        size_bytes: usize,
+    ) -> Result<OwnedSemaphorePermit> {
+        let total_count = self.quotas.buffer_permit_count as usize;
+        let max_bytes = total_count * BUFFER_PERMIT_BYTES * MAX_BUFFER_FACTOR;
+        if size_bytes > max_bytes {
+            let message = format!(
+                "{noun} needs {size_bytes} bytes of memory, and --memory-limit allows {max_bytes}"
+            );
+            return Err(Error::new(ErrorKind::OutOfMemory, message));
+        }
+        let count = size_bytes.div_ceil(BUFFER_PERMIT_BYTES).min(total_count) as u32;
+        let permit = Arc::clone(&self.quotas.buffers).acquire_many_owned(count).await;
+        Ok(permit.expect("the semaphore is never closed"))
+    }
+
+    pub(crate) fn try_read_ahead(&self, size_bytes: usize) -> Option<Permit> {
+        self.quotas.read_ahead.try_acquire(&self.user, size_bytes)
+    }
+
+    pub(crate) fn try_keep_encoded(&self, size_bytes: usize) -> Result<Permit> {
+        self.quotas.encoded.try_acquire(&self.user, size_bytes).ok_or_else(|| {
+            let message = format!(
+                "this node holds too many unread results to encode more for user {:?}",
+                self.user
+            );
+            Error::new(ErrorKind::TooManyConnections, message)
+        })
+    }
 }
 
 /// Charges what one connection keeps between its messages.

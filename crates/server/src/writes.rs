@@ -11,11 +11,32 @@ use shoal_core::{Error, ErrorKind, QueryId, Result};
 use shoal_sql::{
     Query, Session, TemporaryObject, TemporaryObjects, UPLOAD_TABLE, WriteAction, WriteEffect,
 };
+use tokio::sync::OwnedSemaphorePermit;
 
+use crate::request_memory::CodecMemory;
 use crate::{QueryRequest, QueryService};
 
 /// An upload is saved in files of about this size.
 pub(crate) const UPLOAD_BATCH_BYTES: usize = 2 << 20;
+
+/// The most values in one batch of an upload, unless one row has more.
+pub(crate) const UPLOAD_BATCH_VALUE_COUNT: usize = 128 << 10;
+/// An upload's own share of memory covers batches that need no more than this.
+const MAX_UNRESERVED_BYTES: usize = 8 << 20;
+
+/// Rows of an upload, and the memory that they hold until they have been encoded.
+pub type UploadBatch = (RecordBatch, Option<OwnedSemaphorePermit>);
+
+/// Waits for the memory to convert and encode a batch, if `size_bytes` is more than usual.
+pub(crate) async fn reserve_upload_batch(
+    memory: &CodecMemory,
+    size_bytes: usize,
+) -> Result<Option<OwnedSemaphorePermit>> {
+    if size_bytes <= MAX_UNRESERVED_BYTES {
+        return Ok(None);
+    }
+    memory.reserve_buffers("an uploaded row", size_bytes).await.map(Some)
+}
 
 /// Changes temporary objects, and saves uploads. The caller keeps each session's objects.
 #[async_trait]
@@ -45,7 +66,7 @@ pub trait WriteService: Send + Sync {
     async fn save_upload(
         &self,
         schema: SchemaRef,
-        batches: BoxStream<'_, Result<RecordBatch>>,
+        batches: BoxStream<'_, Result<UploadBatch>>,
     ) -> Result<TemporaryObject>;
 
     /// Deletes the files of a result of [`Self::save_upload`].

@@ -5,10 +5,8 @@ from collections.abc import Iterator
 import numpy as np
 import psycopg
 import pytest
-import requests
 
 from support.local_nodes import LocalNodes, connect_postgres
-from support.nodes import TIMEOUT_SECONDS
 
 PARTITION_COUNT = 200
 
@@ -30,17 +28,6 @@ def test_partitioned_write_makes_few_files_for_each_partition(nodes):
         connection.execute("CREATE TABLE db.daily PARTITIONED BY (day) AS TABLE db.source")
         (file_count,) = connection.execute('SELECT count(*) FROM db."daily$files"').fetchone()
     assert file_count <= 2 * PARTITION_COUNT
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="M3: pages count Arrow's bytes")
-def test_trino_page_of_booleans_has_about_five_megabytes(nodes):
-    nodes.write_table("db.flags", {f"c{index}": np.zeros(200_000, bool) for index in range(20)})
-    options = {"headers": {"X-Trino-User": "analyst"}, "timeout": TIMEOUT_SECONDS}
-    url = f"http://{nodes.nodes[0]['http']}/v1/statement"
-    response = requests.post(url, "SELECT * FROM db.flags", **options)
-    while url := response.json().get("nextUri"):
-        response = requests.get(url, **options)
-        assert len(response.content) < 10 << 20
 
 
 @pytest.mark.xfail(

@@ -3,14 +3,13 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
 use async_trait::async_trait;
 use bytesize::ByteSize;
 use futures::stream::BoxStream;
 use shoal_core::{Error, ErrorKind, QueryId, Result};
 use shoal_ledger::{MAX_CLOCK_SKEW, Period, SessionVersion};
-use shoal_server::{QueryRequest, WriteService};
+use shoal_server::{QueryRequest, UploadBatch, WriteService};
 use shoal_sql::{OnCommit, Session, TemporaryObject, TemporaryObjects, WriteAction};
 use shoal_writer::{
     SavedRows, apply_temporary_write, define_columns, limit_inline_rows, remove_computed_scales,
@@ -98,7 +97,7 @@ impl WriteService for NodeService {
     async fn save_upload(
         &self,
         schema: SchemaRef,
-        batches: BoxStream<'_, Result<RecordBatch>>,
+        batches: BoxStream<'_, Result<UploadBatch>>,
     ) -> Result<TemporaryObject> {
         let (limit_bytes, file_id) = (self.temporary_limit_bytes, self.create_query_id());
         let schema = define_columns(&schema, None)?;

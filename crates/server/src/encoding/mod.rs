@@ -8,8 +8,10 @@ mod chunks;
 mod datetime;
 mod nested;
 mod number;
+mod output;
 mod parquet_file;
 mod scalar;
+mod sizes;
 mod trino;
 
 use arrow::array::{Array, ArrayRef};
@@ -18,7 +20,7 @@ use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow::error::ArrowError;
 use arrow::record_batch::RecordBatch;
-use bytes::{BufMut, BytesMut};
+use bytes::BufMut;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_sql::TimeZone;
 
@@ -26,12 +28,14 @@ pub(crate) use self::arrow_numerics::{export_result, export_schema};
 pub(crate) use self::chunks::{RowChunk, RowWriter, encode_rows};
 pub(crate) use self::datetime::{MICROS_PER_DAY, POSTGRES_EPOCH_DAYS, POSTGRES_EPOCH_MICROS};
 pub(crate) use self::number::{NUMERIC_BASE_DIGITS, NUMERIC_NEGATIVE};
+pub(crate) use self::output::{Output, PIECE_BYTES, escape_suffix};
 pub(crate) use self::parquet_file::encode_parquet;
+pub(crate) use self::sizes::{count_values, measure_batch};
 pub(crate) use self::trino::get_client_type;
 use crate::types::get_column_type;
 
 /// Appends the value at a row index, which must not be null.
-type ValueWriter = Box<dyn Fn(usize, &mut BytesMut) + Send + Sync>;
+type ValueWriter = Box<dyn Fn(usize, &mut Output) + Send + Sync>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Format {
@@ -72,23 +76,20 @@ impl ColumnEncoder {
     }
 
     /// Writes a value that is not null.
-    pub(crate) fn write_value(&self, row: usize, output: &mut BytesMut) {
+    pub(crate) fn write_value(&self, row: usize, output: &mut Output) {
         (self.writer)(row, output);
     }
 
     /// Writes a value after its 32-bit length, which is -1 for null.
-    pub(crate) fn write_with_length(&self, row: usize, output: &mut BytesMut) {
-        let start = output.len();
-        output.put_i32(-1);
-        if !self.is_null(row) {
-            self.write_value(row, output);
-            let length = (output.len() - start - 4) as i32;
-            output[start..start + 4].copy_from_slice(&length.to_be_bytes());
+    pub(crate) fn write_with_length(&self, row: usize, output: &mut Output) {
+        match self.is_null(row) {
+            true => output.put_i32(-1),
+            false => output.write_with_length(0, |output| self.write_value(row, output)),
         }
     }
 
     /// Writes a value of a column whose format is [`Format::Json`].
-    pub(crate) fn write_json(&self, row: usize, output: &mut BytesMut) {
+    pub(crate) fn write_json(&self, row: usize, output: &mut Output) {
         if self.is_null(row) { output.put_slice(b"null") } else { self.write_value(row, output) }
     }
 }
@@ -108,33 +109,22 @@ fn create_encoders(
 /// Calls `write_item` for each item, with commas in between.
 pub(crate) fn write_separated<T>(
     items: impl IntoIterator<Item = T>,
-    output: &mut BytesMut,
-    mut write_item: impl FnMut(T, &mut BytesMut),
+    output: &mut Output,
+    mut write_item: impl FnMut(T, &mut Output),
 ) {
     for (index, item) in items.into_iter().enumerate() {
-        if index > 0 {
+        if !output.make_room() {
+            return;
+        } else if index > 0 {
             output.put_u8(b',');
         }
         write_item(item, output);
     }
 }
 
-/// Puts the bytes from `start` on in double quotes, with `escape` before `"` and before itself.
-pub(crate) fn quote_suffix(output: &mut BytesMut, start: usize, escape: u8) {
-    let text = output[start..].to_vec();
-    output.truncate(start);
-    output.put_u8(b'"');
-    for byte in text {
-        if byte == b'"' || byte == escape {
-            output.put_u8(escape);
-        }
-        output.put_u8(byte);
-    }
-    output.put_u8(b'"');
-}
-
-pub(crate) fn write_json_string(text: &str, output: &mut BytesMut) {
-    serde_json::to_writer(output.writer(), text).expect("writing to memory does not fail");
+pub(crate) fn write_json_string(text: &str, output: &mut Output) {
+    // It fails only if `output` is truncated, which that records.
+    _ = serde_json::to_writer(output, text);
 }
 
 /// A value that does not fit `data_type` is an error, never a null.

@@ -1,19 +1,20 @@
 //! Writers for lists, structs and maps. A list of scalars is a PostgreSQL array, and the rest is
 //! JSON, whose binary format equals its text format.
 
+use std::cell::OnceCell;
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray, MapArray, StructArray};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{ArrowNativeType, DataType, Field, FieldRef};
-use bytes::{BufMut, BytesMut};
+use bytes::BufMut;
 use pgwire::api::Type;
 use shoal_core::Result;
 use shoal_sql::TimeZone;
 use shoal_sql::names::get_field_name;
 
 use super::{
-    ColumnEncoder, Format, ValueWriter, cast_array, create_unsupported_error, quote_suffix,
+    ColumnEncoder, Format, Output, ValueWriter, cast_array, create_unsupported_error,
     write_json_string, write_separated,
 };
 use crate::types::{get_column_type, get_list_element, needs_array_quotes};
@@ -60,17 +61,13 @@ fn create_list_writer(
     }))
 }
 
-fn write_text_array(elements: &ColumnEncoder, range: Range<usize>, output: &mut BytesMut) {
+fn write_text_array(elements: &ColumnEncoder, range: Range<usize>, output: &mut Output) {
     output.put_u8(b'{');
     write_separated(range, output, |index, output| {
         if elements.is_null(index) {
             return output.put_slice(b"NULL");
         }
-        let start = output.len();
-        elements.write_value(index, output);
-        if needs_array_quotes(&output[start..]) {
-            quote_suffix(output, start, b'\\');
-        }
+        output.write_quoted(b'\\', needs_array_quotes, |it| elements.write_value(index, it));
     });
     output.put_u8(b'}');
 }
@@ -79,7 +76,7 @@ fn write_binary_array(
     elements: &ColumnEncoder,
     element_oid: u32,
     range: Range<usize>,
-    output: &mut BytesMut,
+    output: &mut Output,
 ) {
     const LOWER_BOUND: i32 = 1;
     let dimension_count = i32::from(!range.is_empty());
@@ -91,14 +88,19 @@ fn write_binary_array(
         output.put_i32(range.len() as i32);
         output.put_i32(LOWER_BOUND);
     }
-    range.for_each(|index| elements.write_with_length(index, output));
+    for index in range {
+        if !output.make_room() {
+            return;
+        }
+        elements.write_with_length(index, output);
+    }
 }
 
 fn create_struct_writer(structs: &StructArray, zone: TimeZone) -> Result<ValueWriter> {
     let members = (structs.fields().iter().zip(structs.columns()))
         .map(|(field, column)| {
-            let mut prefix = BytesMut::new();
-            write_json_string(get_field_name(field.name()), &mut prefix);
+            let name = get_field_name(field.name());
+            let mut prefix = Output::collect_bytes(|output| write_json_string(name, output));
             prefix.put_u8(b':');
             Ok((prefix, ColumnEncoder::new(field, column, Format::Json, zone)?))
         })
@@ -130,11 +132,10 @@ pub(super) fn create_object_writer(
     Box::new(move |row, output| {
         output.put_u8(b'{');
         write_separated(get_range(&offsets, row), output, |index, output| {
-            let start = output.len();
-            keys.write_json(index, output);
-            if output[start] != b'"' {
-                quote_suffix(output, start, b'\\');
-            }
+            // The first piece of a key decides.
+            let is_string = OnceCell::new();
+            let needs_quotes = |text: &[u8]| !is_string.get_or_init(|| text.starts_with(b"\""));
+            output.write_quoted(b'\\', needs_quotes, |output| keys.write_json(index, output));
             output.put_u8(b':');
             values.write_json(index, output);
         });

@@ -9,9 +9,9 @@ use shoal_functions::decimals::{NUMERIC, visit_digits};
 use shoal_sql::TimeZone;
 
 use super::datetime::{self, Interval, POSTGRES_EPOCH_DAYS, POSTGRES_EPOCH_MICROS};
+use super::output::quote_suffix;
 use super::{
-    Format, ValueWriter, cast_array, create_unsupported_error, number, quote_suffix,
-    write_json_string,
+    Format, Output, ValueWriter, cast_array, create_unsupported_error, number, write_json_string,
 };
 use crate::types::get_arrow_type;
 
@@ -25,7 +25,7 @@ pub(super) fn create_writer(
         let strings = cast_array(array, &DataType::Utf8View)?.as_string_view().clone();
         return Ok(match format {
             Format::Json => Box::new(move |row, out| write_json_string(strings.value(row), out)),
-            _ => Box::new(move |row, out| out.extend_from_slice(strings.value(row).as_bytes())),
+            _ => Box::new(move |row, out| out.write_bytes(strings.value(row).as_bytes())),
         });
     }
     let array = &cast_array(array, &get_encodable_type(column_type, array.data_type())?)?;
@@ -108,7 +108,7 @@ fn create_binary_writer(array: &ArrayRef) -> ValueWriter {
         DataType::Interval(_) | DataType::Duration(_) => {
             map_intervals(array, Interval::write_binary)
         }
-        _ => map_bytes(array, |bytes, output| output.put_slice(bytes)),
+        _ => map_bytes(array, |bytes, output| output.write_bytes(bytes)),
     }
 }
 
@@ -178,7 +178,7 @@ fn map_intervals(array: &ArrayRef, write: fn(Interval, &mut BytesMut)) -> ValueW
     }
 }
 
-pub(super) fn map_bytes(array: &ArrayRef, write: fn(&[u8], &mut BytesMut)) -> ValueWriter {
+pub(super) fn map_bytes(array: &ArrayRef, write: fn(&[u8], &mut Output)) -> ValueWriter {
     if let Some(values) = array.as_binary_view_opt().cloned() {
         Box::new(move |row, output| write(values.value(row), output))
     } else if let Some(values) = array.as_fixed_size_binary_opt().cloned() {
@@ -189,12 +189,12 @@ pub(super) fn map_bytes(array: &ArrayRef, write: fn(&[u8], &mut BytesMut)) -> Va
     }
 }
 
-fn write_bytea(bytes: &[u8], output: &mut BytesMut) {
+fn write_bytea(bytes: &[u8], output: &mut Output) {
     output.put_slice(b"\\x");
-    write_hex(bytes, output);
+    output.write_slices(bytes, write_hex);
 }
 
-fn write_uuid(bytes: &[u8], output: &mut BytesMut) {
+fn write_uuid(bytes: &[u8], output: &mut Output) {
     write_hex(&bytes[..4], output);
     for group in [4..6, 6..8, 8..10, 10..16] {
         output.put_u8(b'-');

@@ -6,7 +6,7 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Date32Type, Field, TimeUnit, TimestampMicrosecondType};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use bytes::{BufMut, BytesMut};
+use bytes::BufMut;
 use itertools::Itertools;
 use pgwire::api::Type;
 use shoal_core::Result;
@@ -16,13 +16,16 @@ use super::datetime::{MICROS_PER_DAY, write_padded_timestamp};
 use super::nested::{create_object_writer, get_range};
 use super::scalar::{create_writer as create_scalar_writer, map_bytes, map_values};
 use super::{
-    ColumnEncoder, Format, ValueWriter, cast_array, create_unsupported_error, write_json_string,
-    write_separated,
+    ColumnEncoder, Format, Output, ValueWriter, cast_array, create_unsupported_error,
+    write_json_string, write_separated,
 };
 use crate::types::get_list_element;
 
 /// The days from 0001-01-01 to 9999-12-31, for which PostgreSQL's dates are Trino's too.
 const FOUR_DIGIT_YEARS: RangeInclusive<i64> = -719_162..=2_932_896;
+
+/// The most values whose texts are held at once. A result file's column has fewer, unless it is nested.
+const MAX_FORMATTED_VALUE_COUNT: usize = 1 << 19;
 
 /// The only precision of times that a client without `PARAMETRIC_DATETIME` knows.
 const LEGACY_PRECISION: u8 = 3;
@@ -67,6 +70,7 @@ pub(super) fn create_writer(value_type: &TrinoType, array: &ArrayRef) -> Result<
             create_writer(value_type, &cast_array(array, values)?)
         }
         (Boolean, _) => create_json_writer(Type::BOOL),
+        (Integer, DataType::Int32) => create_json_writer(Type::INT4),
         (TinyInt | SmallInt | Integer | BigInt, _) => create_json_writer(Type::INT8),
         (Real, _) => create_json_writer(Type::FLOAT4).map(keep_fraction),
         (Double, DataType::Decimal256(..)) => {
@@ -89,12 +93,27 @@ pub(super) fn create_writer(value_type: &TrinoType, array: &ArrayRef) -> Result<
         (Row(_), DataType::Struct(_)) => create_row_writer(&value_type.list_parts(), array),
         _ => match create_timestamp_writer(value_type, array) {
             Some(writer) => Ok(writer),
-            None => {
-                let texts = value_type.format_values(array).map_err(convert_error)?;
-                Ok(Box::new(move |row, output| write_json_string(texts.value(row), output)))
-            }
+            None => create_text_writer(value_type, array),
         },
     }
+}
+
+/// Writes the dialect's text of each value.
+fn create_text_writer(value_type: &TrinoType, array: &ArrayRef) -> Result<ValueWriter> {
+    if array.len() <= MAX_FORMATTED_VALUE_COUNT {
+        let texts = value_type.format_values(array).map_err(convert_error)?;
+        return Ok(Box::new(move |row, output| write_json_string(texts.value(row), output)));
+    }
+    // A writer cannot fail, so the values of a huge array are formatted twice.
+    for start in (0..array.len()).step_by(MAX_FORMATTED_VALUE_COUNT) {
+        let values = array.slice(start, MAX_FORMATTED_VALUE_COUNT.min(array.len() - start));
+        value_type.format_values(&values).map_err(convert_error)?;
+    }
+    let (value_type, array) = (value_type.clone(), array.clone());
+    Ok(Box::new(move |row, output| {
+        let texts = value_type.format_values(&array.slice(row, 1));
+        write_json_string(texts.expect("the value has been formatted before").value(0), output);
+    }))
 }
 
 /// Makes a JSON number of a string of digits. `"NaN"` and the infinities stay strings.
@@ -103,8 +122,9 @@ fn remove_number_quotes(writer: ValueWriter) -> ValueWriter {
         let start = output.len();
         writer(row, output);
         if let [b'"', .., b'0'..=b'9', b'"'] = output[start..] {
+            let end = output.len() - 2;
             output.copy_within(start + 1.., start);
-            output.truncate(output.len() - 2);
+            output.truncate(end);
         }
     })
 }
@@ -146,8 +166,10 @@ fn create_timestamp_writer(value_type: &TrinoType, array: &ArrayRef) -> Option<V
     })
 }
 
-fn write_base64(bytes: &[u8], output: &mut BytesMut) {
-    write_json_string(&BASE64_STANDARD.encode(bytes), output);
+fn write_base64(bytes: &[u8], output: &mut Output) {
+    output.put_u8(b'"');
+    output.write_slices(bytes, |slice, it| it.put_slice(BASE64_STANDARD.encode(slice).as_bytes()));
+    output.put_u8(b'"');
 }
 
 fn create_array_writer(element_type: &TrinoType, array: &ArrayRef) -> Result<ValueWriter> {
@@ -214,8 +236,7 @@ mod tests {
         for (value_type, values) in cases {
             let write_value = create_writer(&value_type, &values).unwrap();
             for (row, expected) in value_type.format_values(&values).unwrap().iter().enumerate() {
-                let mut output = BytesMut::new();
-                write_value(row, &mut output);
+                let output = Output::collect_bytes(|output| write_value(row, output));
                 assert_eq!(output, format!("\"{}\"", expected.unwrap()));
             }
         }

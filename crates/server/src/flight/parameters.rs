@@ -5,8 +5,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayData, ArrayRef, AsArray, IntervalMonthDayNanoArray, make_array};
-use arrow::compute::{CastOptions, cast_with_options};
+use arrow::array::{
+    Array, ArrayData, ArrayRef, AsArray, IntervalMonthDayNanoArray, UInt32Array, make_array,
+};
+use arrow::compute::{CastOptions, cast_with_options, take};
 use arrow::datatypes::{
     DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, IntervalUnit, TimeUnit, UInt64Type,
 };
@@ -66,6 +68,14 @@ fn truncate_intervals(data: ArrayData) -> Result<ArrayData> {
     let children = data.child_data().iter().cloned().map(truncate_intervals);
     let children = children.collect::<Result<_>>()?;
     data.into_builder().child_data(children).build().map_err(report_invalid_value)
+}
+
+/// A slice of a list has all the elements of its original, and a cast would convert all.
+pub(super) fn trim_elements(column: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    match column.data_type().is_nested() {
+        true => take(column, &UInt32Array::from_iter_values(0..column.len() as u32), None),
+        false => Ok(column.clone()),
+    }
 }
 
 fn cast_exactly(values: &ArrayRef, target: &DataType) -> Result<ArrayRef> {

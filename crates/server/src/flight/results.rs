@@ -20,8 +20,9 @@ use shoal_sql::IntervalFields;
 use tonic::Status;
 
 use super::error::{convert_error, report_malformed};
+use super::parameters::trim_elements;
 use crate::QueryResult;
-use crate::encoding::{export_result, export_schema};
+use crate::encoding::{export_result, export_schema, measure_batch};
 
 /// Half of the limit that gRPC clients have by default.
 const TARGET_MESSAGE_BYTES: usize = 2 << 20;
@@ -84,25 +85,23 @@ pub(super) fn stream_result(result: QueryResult) -> FlightDataStream {
         .with_schema(schema.clone())
         .with_max_flight_data_size(usize::MAX);
     let batches = result.batches.map(move |batch| -> Result<_, FlightError> {
-        let slices = split_batch(&convert_batch(&batch.map_err(convert_error)?, &schema)?)?;
-        Ok(stream::iter(slices).map(Ok))
+        let (slices, schema) = (split_batch(batch.map_err(convert_error)?), schema.clone());
+        Ok(stream::iter(slices).map(move |slice| Ok(convert_batch(&slice, &schema)?)))
     });
     encoder.build(batches.try_flatten()).map_err(Status::from).boxed()
 }
 
 /// The encoder would do this by the size of each column's allocation. The columns of a decoded batch
 /// share one, so it would send a batch of 500 columns in 500 times too many messages.
-fn split_batch(batch: &RecordBatch) -> Result<Vec<RecordBatch>, ArrowError> {
-    let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
-    let (size_bytes, row_count) = (sizes.sum::<Result<usize, _>>()?, batch.num_rows());
+fn split_batch(batch: RecordBatch) -> Vec<RecordBatch> {
+    let (size_bytes, row_count) = (measure_batch(&batch), batch.num_rows());
     if size_bytes <= TARGET_MESSAGE_BYTES || row_count <= 1 {
-        return Ok(vec![batch.clone()]);
+        return vec![batch];
     }
     // Rows differ in size, so each slice is measured again.
     let step = row_count.div_ceil(size_bytes.div_ceil(TARGET_MESSAGE_BYTES));
     let starts = (0..row_count).step_by(step);
-    let slices = starts.map(|start| split_batch(&batch.slice(start, step.min(row_count - start))));
-    slices.flatten_ok().collect()
+    starts.flat_map(|start| split_batch(batch.slice(start, step.min(row_count - start)))).collect()
 }
 
 /// Replaces view types with plain ones. A batch is sliced to fit gRPC's message limit, and
@@ -132,7 +131,8 @@ fn convert_batch(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch,
     let cast_options = CastOptions { safe: false, ..CastOptions::default() };
     let columns = (batch.columns().iter().zip(schema.fields()))
         .map(|(column, field)| {
-            let column = cast_with_options(column, field.data_type(), &cast_options)?;
+            let column = trim_elements(column)?;
+            let column = cast_with_options(&column, field.data_type(), &cast_options)?;
             Ok::<_, ArrowError>(convert_intervals(&column.to_data())?.map_or(column, make_array))
         })
         .collect::<Result<_, _>>()?;

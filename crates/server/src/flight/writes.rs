@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::future::ready;
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, make_array};
+use arrow::array::{ArrayRef, RecordBatch, make_array};
 use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow_flight::FlightData;
@@ -22,16 +22,25 @@ use tonic::Status;
 
 use super::error::{report_malformed, report_unsupported};
 use super::handlers::{FlightHandlers, refuse_transaction};
-use super::parameters::{convert_column, convert_type, count_string_bytes, report_invalid_value};
+use super::parameters::{
+    convert_column, convert_type, count_string_bytes, report_invalid_value, trim_elements,
+};
 use super::prepared::check_decoded_size;
 use super::rounding::round_nanoseconds;
 use super::sessions::SessionState;
 use crate::QueryRequest;
-use crate::writes::{UPLOAD_BATCH_BYTES, find_shadowed_names, release_upload};
+use crate::encoding::count_values;
+use crate::request_memory::CodecMemory;
+use crate::writes::{
+    UPLOAD_BATCH_BYTES, UPLOAD_BATCH_VALUE_COUNT, UploadBatch, find_shadowed_names, release_upload,
+    reserve_upload_batch,
+};
 
 /// The most values in one message. Only nulls and booleans are so small.
 const MAX_VALUE_COUNT: u64 = 1 << 26;
 const MAX_SLICE_ROW_COUNT: usize = 1 << 15;
+/// A converted value is a view or a decimal at most, and exists twice.
+const BYTES_PER_VALUE: usize = 32;
 const MAX_ATTEMPT_COUNT: usize = 3;
 
 impl FlightHandlers {
@@ -71,7 +80,8 @@ impl FlightHandlers {
             state.require_token()?;
         }
         let session = &state.attach_objects(&*self.service, session, true).await?;
-        let (schema, batches) = decode_rows(messages).await?;
+        let memory = self.service.get_request_memory().open_codec(session.get_user());
+        let (schema, batches) = decode_rows(messages, memory).await?;
         let request = self.choose_statement(session, &command, &schema).await?;
         let upload = self.service.get_write_service()?.save_upload(schema.clone(), batches).await;
         if let Err(error) = &upload {
@@ -166,7 +176,8 @@ impl FlightHandlers {
 /// Returns the client's rows in the engine's types, in batches of about [`UPLOAD_BATCH_BYTES`].
 async fn decode_rows(
     messages: BoxStream<'static, Result<FlightData, Status>>,
-) -> Result<(SchemaRef, BoxStream<'static, Result<RecordBatch>>)> {
+    memory: CodecMemory,
+) -> Result<(SchemaRef, BoxStream<'static, Result<UploadBatch>>)> {
     // The first message may hold only the descriptor.
     let messages = messages.try_filter(|it| ready(!it.data_header.is_empty())).map(|message| {
         let message = message?;
@@ -202,8 +213,13 @@ async fn decode_rows(
         }
     });
     let batches = batches.boxed().fuse().boxed();
-    let reader =
-        RowReader { schema: schema.clone(), batches, slices: VecDeque::new(), row_count: 0 };
+    let reader = RowReader {
+        schema: schema.clone(),
+        batches,
+        slices: VecDeque::new(),
+        row_count: 0,
+        memory,
+    };
     let read = async |mut reader: RowReader| Ok(reader.read_batch().await?.map(|it| (it, reader)));
     Ok((schema, stream::try_unfold(reader, read).boxed()))
 }
@@ -215,12 +231,14 @@ struct RowReader {
     slices: VecDeque<RecordBatch>,
     /// The number of converted rows.
     row_count: usize,
+    memory: CodecMemory,
 }
 
 impl RowReader {
-    async fn read_batch(&mut self) -> Result<Option<RecordBatch>> {
-        let (mut batches, mut size_bytes) = (Vec::new(), 0);
-        while size_bytes < UPLOAD_BATCH_BYTES / 2 {
+    async fn read_batch(&mut self) -> Result<Option<UploadBatch>> {
+        let (mut batches, mut size_bytes, mut permit) = (Vec::new(), 0, None);
+        // With a permit, this must not wait for the client.
+        while size_bytes < UPLOAD_BATCH_BYTES / 2 && permit.is_none() {
             let slice = match self.slices.pop_front() {
                 Some(slice) => slice,
                 None if let Some(batch) = self.batches.try_next().await? => batch,
@@ -228,7 +246,13 @@ impl RowReader {
             };
             // Views and dictionaries can repeat one string any number of times.
             let row_count = slice.num_rows();
-            let views = (row_count <= MAX_SLICE_ROW_COUNT).then(|| self.convert_rows(&slice, true));
+            let value_count: usize = slice.columns().iter().map(count_values).sum();
+            let is_small =
+                row_count <= MAX_SLICE_ROW_COUNT && value_count <= UPLOAD_BATCH_VALUE_COUNT;
+            if row_count == 1 {
+                permit = reserve_upload_batch(&self.memory, value_count * BYTES_PER_VALUE).await?;
+            }
+            let views = (is_small || row_count <= 1).then(|| self.convert_rows(&slice, true));
             let slice_bytes = views.as_ref().and_then(|it| it.as_ref().ok()).map(measure_rows);
             if row_count > 1 && slice_bytes.is_none_or(|it| it > UPLOAD_BATCH_BYTES) {
                 self.slices.push_front(slice.slice(row_count / 2, row_count - row_count / 2));
@@ -251,15 +275,16 @@ impl RowReader {
             tokio::task::yield_now().await;
         }
         let batch = concat_batches(&self.schema, &batches);
-        Ok(Some(batch.map_err(|it| report_malformed("uploaded rows", it))?)
-            .filter(|_| !batches.is_empty()))
+        let batch = batch.map_err(|it| report_malformed("uploaded rows", it))?;
+        Ok((!batches.is_empty()).then_some((batch, permit)))
     }
 
     /// An error names the first row of `rows`, so the caller halves those until one remains.
     fn convert_rows(&self, rows: &RecordBatch, as_views: bool) -> Result<RecordBatch> {
         let columns = rows.columns().iter().zip(self.schema.fields()).map(|(column, field)| {
             let target = convert_type(column.data_type(), as_views)?;
-            let rounded = round_nanoseconds(column.to_data()).map_err(report_invalid_value);
+            let rounded = trim_elements(column).and_then(|it| round_nanoseconds(it.to_data()));
+            let rounded = rounded.map_err(report_invalid_value);
             let column = rounded.and_then(|it| convert_column(&make_array(it), &target));
             Ok((
                 field.name(),
@@ -273,8 +298,9 @@ impl RowReader {
 }
 
 fn measure_rows(rows: &RecordBatch) -> usize {
-    let measure = |it: &arrow::array::ArrayRef| {
-        count_string_bytes(it) + it.len() * it.data_type().primitive_width().unwrap_or(16)
+    let measure = |it: &ArrayRef| {
+        count_string_bytes(it) + count_values(it) - it.len()
+            + it.len() * it.data_type().primitive_width().unwrap_or(16)
     };
     rows.columns().iter().map(measure).sum()
 }

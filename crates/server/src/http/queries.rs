@@ -164,7 +164,8 @@ pub(super) async fn get_result(
 ) -> Result<Response, ApiError> {
     let format = ResultFormat::negotiate(&headers)?;
     let id = id.parse()?;
-    Ok(stream_result(|| service.wait_for_result(&user, id), format, version).await?)
+    let memory = service.get_request_memory().open_codec(&user);
+    Ok(stream_result(|| service.wait_for_result(&user, id), format, version, &memory).await?)
 }
 
 fn format_status(status: &QueryStatus) -> Json<Value> {

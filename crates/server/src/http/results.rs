@@ -16,9 +16,10 @@ use shoal_core::{Error, ErrorKind, Result};
 use super::error::ApiError;
 use crate::QueryResult;
 use crate::encoding::{
-    ColumnEncoder, Format, RowWriter, convert_encoding_error, encode_parquet, encode_rows,
-    export_result, quote_suffix, write_separated,
+    ColumnEncoder, Format, Output, RowWriter, convert_encoding_error, encode_parquet, encode_rows,
+    export_result, write_separated,
 };
+use crate::request_memory::CodecMemory;
 use crate::types::format_type_name;
 
 const JSON: &str = "application/json";
@@ -77,6 +78,7 @@ pub(super) async fn stream_result<F: Future<Output = Result<QueryResult>>>(
     open_result: impl Fn() -> F,
     format: ResultFormat,
     version: Version,
+    memory: &CodecMemory,
 ) -> Result<Response> {
     let content_type = match format {
         ResultFormat::Json => JSON,
@@ -88,7 +90,7 @@ pub(super) async fn stream_result<F: Future<Output = Result<QueryResult>>>(
         HeaderMap::from_iter([(header::CONTENT_TYPE, HeaderValue::from_static(content_type))]);
     if version < Version::HTTP_11 {
         let (mut size_bytes, mut short_body) = (0, Vec::new());
-        let mut chunks = encode_result(open_result().await?, format).await?;
+        let mut chunks = encode_result(open_result().await?, format, memory.clone()).await?;
         while let Some(chunk) = chunks.try_next().await? {
             size_bytes += chunk.len();
             if size_bytes <= MIN_FIRST_CHUNK_BYTES {
@@ -100,19 +102,23 @@ pub(super) async fn stream_result<F: Future<Output = Result<QueryResult>>>(
         }
         headers.insert(header::CONTENT_LENGTH, size_bytes.into());
     }
-    let mut chunks = encode_result(open_result().await?, format).await?;
+    let mut chunks = encode_result(open_result().await?, format, memory.clone()).await?;
     let first_chunk = chunks.try_next().await?;
     let body = Body::from_stream(stream::iter(first_chunk.map(Ok)).chain(chunks));
     Ok((headers, body).into_response())
 }
 
-async fn encode_result(result: QueryResult, format: ResultFormat) -> Result<Chunks> {
+async fn encode_result(
+    result: QueryResult,
+    format: ResultFormat,
+    memory: CodecMemory,
+) -> Result<Chunks> {
     match format {
-        ResultFormat::Json => encode_text(result, Format::Json).await,
-        ResultFormat::Csv => encode_text(result, Format::Text).await,
+        ResultFormat::Json => encode_text(result, Format::Json, memory).await,
+        ResultFormat::Csv => encode_text(result, Format::Text, memory).await,
         ResultFormat::Arrow => encode_arrow(export_result(result)),
         ResultFormat::Parquet => {
-            let parts = encode_parquet(result)?.map_ok(|(bytes, _)| bytes);
+            let parts = encode_parquet(result, memory)?.map_ok(|(bytes, _)| bytes);
             Ok(parts.try_filter(|it| std::future::ready(!it.is_empty())).boxed())
         }
     }
@@ -137,13 +143,13 @@ fn encode_arrow(result: QueryResult) -> Result<Chunks> {
 }
 
 /// Encodes JSON if `format` is [`Format::Json`], and otherwise CSV.
-async fn encode_text(result: QueryResult, format: Format) -> Result<Chunks> {
+async fn encode_text(result: QueryResult, format: Format, memory: CodecMemory) -> Result<Chunks> {
     let (mut head, write_row, tail): (_, RowWriter, _) = match format {
         Format::Json => (create_json_header(&result.schema), write_json_row, Some("]}")),
         _ => (create_csv_header(&result.schema), write_csv_row, None),
     };
     let formats = vec![format; result.schema.fields().len()];
-    let mut chunks = encode_rows(result, formats, shoal_sql::TimeZone::UTC, write_row)
+    let mut chunks = encode_rows(result, formats, shoal_sql::TimeZone::UTC, memory, write_row)
         .map_ok(|chunk| chunk.bytes)
         .fuse();
     // No comma precedes the first row of JSON.
@@ -157,13 +163,13 @@ async fn encode_text(result: QueryResult, format: Format) -> Result<Chunks> {
     Ok(stream::iter([Ok(head.freeze())]).chain(chunks).chain(tail).boxed())
 }
 
-pub(super) fn write_json_row(columns: &[ColumnEncoder], row: usize, output: &mut BytesMut) {
+pub(super) fn write_json_row(columns: &[ColumnEncoder], row: usize, output: &mut Output) {
     output.put_slice(b",[");
     write_separated(columns, output, |column, output| column.write_json(row, output));
     output.put_u8(b']');
 }
 
-fn write_csv_row(columns: &[ColumnEncoder], row: usize, output: &mut BytesMut) {
+fn write_csv_row(columns: &[ColumnEncoder], row: usize, output: &mut Output) {
     write_separated(columns, output, |column, output| {
         if !column.is_null(row) {
             write_csv_field(output, |output| column.write_value(row, output));
@@ -180,24 +186,21 @@ fn create_json_header(schema: &Schema) -> BytesMut {
 }
 
 fn create_csv_header(schema: &Schema) -> BytesMut {
-    let mut output = BytesMut::new();
-    write_separated(schema.fields(), &mut output, |field, output| {
-        write_csv_field(output, |output| output.put_slice(field.name().as_bytes()));
-    });
-    output.put_u8(b'\n');
-    output
+    Output::collect_bytes(|output| {
+        write_separated(schema.fields(), output, |field, output| {
+            write_csv_field(output, |output| output.write_bytes(field.name().as_bytes()));
+        });
+        output.put_u8(b'\n');
+    })
 }
 
 /// The empty string is quoted, which distinguishes it from null.
-fn write_csv_field(output: &mut BytesMut, write_text: impl FnOnce(&mut BytesMut)) {
-    let start = output.len();
-    write_text(output);
-    let text = &output[start..];
-    // Without an early exit, the loop is vectorised.
+fn write_csv_field(output: &mut Output, write_text: impl Fn(&mut Output)) {
     let is_special = |byte: &u8| matches!(byte, b',' | b'"' | b'\n' | b'\r');
-    if text.iter().fold(text.is_empty(), |found, byte| found | is_special(byte)) {
-        quote_suffix(output, start, b'"');
-    }
+    // Without an early exit, the loop is vectorised.
+    let needs_quotes =
+        |text: &[u8]| text.iter().fold(text.is_empty(), |found, byte| found | is_special(byte));
+    output.write_quoted(b'"', needs_quotes, write_text);
 }
 
 #[cfg(test)]

@@ -1,11 +1,12 @@
 //! Writes `RowDescription` and `DataRow` messages.
 
+use std::io;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::record_batch::RecordBatch;
-use bytes::{BufMut, BytesMut};
+use bytes::BufMut;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use pgwire::messages::data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW, RowDescription};
@@ -15,7 +16,10 @@ use super::connection::Connection;
 use super::stored_statement::RowSource;
 use super::wire::{Failure, escape_nul};
 use crate::QueryResult;
-use crate::encoding::{ColumnEncoder, Format, RowChunk, convert_encoding_error, encode_rows};
+use crate::encoding::{
+    ColumnEncoder, Format, Output, RowChunk, convert_encoding_error, encode_rows,
+};
+use crate::request_memory::CodecMemory;
 use crate::types::{get_column_type, get_type_modifier, get_type_size};
 
 /// The protocol counts columns in a signed 16-bit integer.
@@ -42,36 +46,44 @@ impl Connection {
         formats: Vec<Format>,
     ) -> Result<u64, Failure> {
         let zone = self.transaction.get_session().get_time_zone();
-        let mut chunks = encode_rows(rows, formats, zone, write_row);
-        let mut row_count = 0;
-        while let Some(chunk) = self.receive_chunk(&mut chunks, row_count).await? {
-            self.wire.write_encoded(&chunk.bytes).await?;
-            row_count += chunk.row_count as u64;
-        }
-        Ok(row_count)
+        let chunks = encode_rows(rows, formats, zone, self.open_codec(), write_row);
+        self.send_chunks(chunks).await
     }
 
-    /// Returns the next chunk, unless the client has cancelled a transfer that has begun.
-    pub(super) async fn receive_chunk(
+    pub(super) fn open_codec(&self) -> CodecMemory {
+        self.service.get_request_memory().open_codec(self.transaction.get_session().get_user())
+    }
+
+    /// Returns the number of rows. The client can cancel a transfer that has begun, between two rows.
+    pub(super) async fn send_chunks(
         &mut self,
-        chunks: &mut BoxStream<'static, Result<RowChunk>>,
-        sent_row_count: u64,
-    ) -> Result<Option<RowChunk>> {
-        let chunk = chunks.try_next().await?;
-        if chunk.is_some() && sent_row_count > 0 && self.cancel.take_request() {
-            let message = "the client cancelled the transfer of the result";
-            return Err(Error::new(ErrorKind::Cancelled, message));
+        mut chunks: BoxStream<'static, Result<RowChunk>>,
+    ) -> Result<u64, Failure> {
+        let (mut row_count, mut is_within_row) = (0, false);
+        loop {
+            let chunk = match chunks.try_next().await {
+                Ok(Some(chunk)) => chunk,
+                Ok(None) => return Ok(row_count),
+                // No `ErrorResponse` can follow a part of a message.
+                Err(error) if is_within_row => return Err(io::Error::other(error).into()),
+                Err(error) => return Err(error.into()),
+            };
+            if row_count > 0 && !is_within_row && self.cancel.take_request() {
+                let message = "the client cancelled the transfer of the result";
+                return Err(Error::new(ErrorKind::Cancelled, message).into());
+            }
+            self.wire.write_encoded(&chunk.bytes).await?;
+            (row_count, is_within_row) = (row_count + chunk.row_count as u64, chunk.row_count == 0);
         }
-        Ok(chunk)
     }
 }
 
-fn write_row(columns: &[ColumnEncoder], row: usize, output: &mut BytesMut) {
+fn write_row(columns: &[ColumnEncoder], row: usize, output: &mut Output) {
     write_frame(MESSAGE_TYPE_BYTE_DATA_ROW, output, |output| write_values(columns, row, output));
 }
 
 /// Writes the number of columns, and each value after its length.
-pub(super) fn write_values(columns: &[ColumnEncoder], row: usize, output: &mut BytesMut) {
+pub(super) fn write_values(columns: &[ColumnEncoder], row: usize, output: &mut Output) {
     output.put_u16(columns.len() as u16);
     for column in columns {
         column.write_with_length(row, output);
@@ -79,17 +91,9 @@ pub(super) fn write_values(columns: &[ColumnEncoder], row: usize, output: &mut B
 }
 
 /// Writes a message's type, its length and its body.
-pub(super) fn write_frame(
-    message_type: u8,
-    output: &mut BytesMut,
-    write_body: impl FnOnce(&mut BytesMut),
-) {
+pub(super) fn write_frame(message_type: u8, output: &mut Output, write_body: impl Fn(&mut Output)) {
     output.put_u8(message_type);
-    let start = output.len();
-    output.put_u32(0);
-    write_body(output);
-    let length = (output.len() - start) as u32;
-    output[start..start + 4].copy_from_slice(&length.to_be_bytes());
+    output.write_with_length(size_of::<u32>(), write_body);
 }
 
 /// Columns that have no entry in `formats` are text.

@@ -341,7 +341,7 @@ impl Wire {
         self.stream.shutdown().await
     }
 
-    /// Writes whole `messages`, without copying them if they are many.
+    /// Writes whole `messages`, or the next piece of a large one, without copying them if they are many.
     pub(super) async fn write_encoded(&mut self, messages: &[u8]) -> io::Result<()> {
         if self.output.len() + messages.len() < OUTPUT_CHUNK_BYTES {
             self.output.extend_from_slice(messages);

@@ -1,14 +1,15 @@
 //! Where literals enter an expression, and where a rule reads the value of a constant.
 
 use arrow::array::Array;
+use arrow::compute::concat;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNode;
+use datafusion::common::utils::SingleRowListArrayBuilder;
 use datafusion::common::{DFSchema, DataFusionError, Result, ScalarValue};
 use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::sql::sqlparser::ast::Value;
-use itertools::Itertools;
 use shoal_core::{ErrorKind, check_preemption};
 use shoal_functions::error::wrap_error;
 use shoal_functions::interval_input::parse_interval;
@@ -48,13 +49,7 @@ impl Typer {
     /// Returns the value of `target` that a string literal denotes.
     pub(crate) fn parse_value(&self, text: &str, target: &DataType) -> Result<ScalarValue> {
         if let DataType::List(field) = target {
-            let elements = text::parse_array(text)?.into_iter().map(|element| match element {
-                Some(text) => self.parse_value(&text, field.data_type()),
-                None => ScalarValue::try_from(field.data_type()),
-            });
-            let elements: Vec<_> = elements.try_collect()?;
-            return ScalarValue::List(ScalarValue::new_list_nullable(&elements, field.data_type()))
-                .cast_to(target);
+            return self.parse_list(text, field.data_type())?.cast_to(target);
         }
         let value = match Kind::from_type(target) {
             Kind::TimestampTz => {
@@ -80,6 +75,34 @@ impl Typer {
             _ => text.into(),
         };
         if value.data_type() == *target { Ok(value) } else { value.cast_to(target) }
+    }
+
+    /// A `ScalarValue` is many times the size of an array element, so few exist at a time.
+    fn parse_list(&self, text: &str, element_type: &DataType) -> Result<ScalarValue> {
+        let (mut chunks, mut elements, mut outcome) = (Vec::new(), Vec::new(), Ok(()));
+        let create_chunk = |it: &[_]| ScalarValue::new_list_nullable(it, element_type);
+        let mut add_element = |element: Option<String>| {
+            if elements.len() == STEP_ELEMENT_COUNT {
+                chunks.push(create_chunk(&std::mem::take(&mut elements)).value(0));
+            }
+            elements.push(match element {
+                Some(text) => self.parse_value(&text, element_type)?,
+                None => ScalarValue::try_from(element_type)?,
+            });
+            Result::<_>::Ok(())
+        };
+        text::visit_array(text, |element| {
+            if outcome.is_ok() {
+                outcome = add_element(element);
+            }
+        })?;
+        let last = outcome.map(|()| create_chunk(&elements))?;
+        if chunks.is_empty() {
+            return Ok(ScalarValue::List(last));
+        }
+        chunks.push(last.value(0));
+        let values = concat(&Vec::from_iter(chunks.iter().map(AsRef::as_ref)))?;
+        Ok(SingleRowListArrayBuilder::new(values).build_list_scalar())
     }
 
     /// Returns the text of `value` if it is a literal of a string type.

@@ -19,15 +19,18 @@ const TRANSFER_CONCURRENCY: usize = 8;
 impl SavedRows {
     /// Stores each of `batches` as a file under the unused `file_id`, unless there is only a small one.
     /// It fails once they exceed `limit_bytes`, and then deletes its files.
-    pub async fn save_upload(
-        batches: BoxStream<'_, Result<RecordBatch>>,
+    /// Each batch's guard is dropped once the batch has been encoded.
+    pub async fn save_upload<Guard: Send + 'static>(
+        batches: BoxStream<'_, Result<(RecordBatch, Guard)>>,
         limit_bytes: u64,
         ledger: &Ledger,
         file_id: QueryId,
     ) -> Result<Self> {
-        let encode = |batch: RecordBatch| async move {
-            let encode =
-                move || Ok(ResultChunk::new(encode_stream(&batch)?, batch.num_rows() as u64));
+        let encode = |(batch, guard): (RecordBatch, Guard)| async move {
+            let encode = move || {
+                let _guard = guard;
+                Ok(ResultChunk::new(encode_stream(&batch)?, batch.num_rows() as u64))
+            };
             spawn_blocking(encode).await.map_err(report_encoding_error)?
         };
         let mut size_bytes = 0;
@@ -39,7 +42,7 @@ impl SavedRows {
                 Error::new(ErrorKind::LimitExceeded, message)
             }))
         };
-        let batches = batches.try_filter(|it| ready(it.num_rows() > 0));
+        let batches = batches.try_filter(|it| ready(it.0.num_rows() > 0));
         let mut chunks = batches
             .map_ok(encode)
             .try_buffered(ENCODING_CONCURRENCY)

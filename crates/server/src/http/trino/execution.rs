@@ -12,7 +12,8 @@ use shoal_sql::{Query, Session, Statement, TrinoType};
 
 use super::client_session::ClientSession;
 use super::commands::get_only_statement;
-use super::responses::{EncodedRows, Reply};
+use super::pages::EncodedRows;
+use super::responses::Reply;
 use super::tokens::{Position, Token};
 use crate::parsing::parse_script;
 use crate::{
@@ -64,12 +65,16 @@ impl<'a> Execution<'a> {
 
     /// Moves `token` past the reply. After an error, it is where a repetition should begin.
     pub(super) async fn poll_statement(&self, token: &mut Token) -> Result<Reply> {
-        let (rows, next_part_index) = match self.start_once(token).await? {
+        let answer = self.start_once(token).await?;
+        let (part_index, row_offset) = match token.position {
+            Position::Rows { part_index } => (part_index, Some(0)),
+            Position::RemainingRows { part_index, row_offset } => (part_index, Some(row_offset)),
+            _ => (0, None),
+        };
+        let (rows, next_part_index) = match answer {
             Some(rows) => (rows.into(), None),
             None => {
                 let (user, id) = (&token.user, token.query_id);
-                let part_index =
-                    if let Position::Rows { part_index } = token.position { part_index } else { 0 };
                 match self.polling.wait_for_page(user, id, part_index, MAX_POLL_WAIT).await? {
                     PageOutcome::Running => return Ok(Reply::Pending),
                     PageOutcome::Failed(error) => return Ok(Reply::Failed(error)),
@@ -87,11 +92,15 @@ impl<'a> Execution<'a> {
                 }
             }
         };
-        let rows = EncodedRows::encode(rows, token.has_parametric_datetime).await?;
-        if let Some(part_index) = next_part_index {
-            token.position = Position::Rows { part_index };
-        }
-        Ok(Reply::Rows { rows, is_last: next_part_index.is_none() })
+        let memory = self.service.get_request_memory().open_codec(&token.user);
+        let (rows, next_offset) =
+            EncodedRows::encode(rows, row_offset, token.has_parametric_datetime, memory).await?;
+        token.position = match (next_offset, next_part_index) {
+            (Some(row_offset), _) => Position::RemainingRows { part_index, row_offset },
+            (None, Some(part_index)) => Position::Rows { part_index },
+            (None, None) => return Ok(Reply::Rows { rows, is_last: true }),
+        };
+        Ok(Reply::Rows { rows, is_last: false })
     }
 
     /// Returns the reply after `error` has ended the polls of `token`. It is definite only for a write that
@@ -155,7 +164,9 @@ impl<'a> Execution<'a> {
                     "the statement was posted to a node with another peer_secret: submit it again";
                 return Err(Error::new(ErrorKind::UnknownQuery, message));
             }
-            Position::Rows { .. } | Position::Report => return Ok(None),
+            Position::Rows { .. } | Position::RemainingRows { .. } | Position::Report => {
+                return Ok(None);
+            }
         };
         let mut position = Position::Rows { part_index: 0 };
         let start = async {

@@ -13,6 +13,7 @@ mod columns;
 mod commands;
 mod errors;
 mod execution;
+mod pages;
 mod read_ahead;
 mod responses;
 mod tokens;

@@ -1,29 +1,19 @@
 //! The protocol's `QueryResults` document.
 
-use std::sync::Arc;
-
-use arrow::array::{Int64Array, RecordBatch};
 use axum::http::{HeaderMap, HeaderValue, header};
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
-use futures::TryStreamExt;
-use futures::stream::BoxStream;
 use serde::Serialize;
 use serde_json::Value;
 use shoal_core::{Error, Result};
-use shoal_sql::COMMAND_METADATA_KEY;
-use shoal_sql::TimeZone;
 
-use super::columns::format_columns;
 use super::commands::Update;
 use super::errors::format_error;
+use super::pages::EncodedRows;
 use super::tokens::{Token, TokenCipher};
-use crate::encoding::{Format, RowChunk, encode_rows};
 use crate::http::access::get_header;
-use crate::http::results::write_json_row;
 use crate::listener::Admission;
 use crate::users::report_failed_login;
-use crate::{PollingService, QueryResult, QueryService, ServerOptions};
+use crate::{PollingService, QueryService, ServerOptions};
 
 /// What one request tells the client.
 pub(super) enum Reply {
@@ -35,55 +25,6 @@ pub(super) enum Reply {
     },
     Updated(Update),
     Failed(Error),
-}
-
-/// A page is encoded whole before its first byte is sent, since some clients do not repeat a request
-/// whose response is truncated.
-pub(super) struct EncodedRows {
-    columns: Value,
-    /// The command and the row count of a write.
-    update: Option<(String, i64)>,
-    /// Each row has a comma before it.
-    chunks: Vec<RowChunk>,
-    /// Holds the page's share of the node's memory.
-    source: BoxStream<'static, Result<RowChunk>>,
-}
-
-impl EncodedRows {
-    pub(super) async fn encode(
-        mut rows: QueryResult,
-        has_parametric_datetime: bool,
-    ) -> Result<Self> {
-        let mut update = None;
-        let command =
-            rows.schema.fields().first().and_then(|it| it.metadata().get(COMMAND_METADATA_KEY));
-        if let Some(command) = command.cloned() {
-            let row_count = rows.read_written_count().await?;
-            update = Some((command, row_count));
-            rows = RecordBatch::try_from_iter([(
-                "rows",
-                Arc::new(Int64Array::from(vec![row_count])) as _,
-            )])
-            .expect("there is one column")
-            .into();
-        }
-        let columns = format_columns(&rows.schema, has_parametric_datetime);
-        let formats = vec![Format::Trino { has_parametric_datetime }; rows.schema.fields().len()];
-        let mut source = encode_rows(rows, formats, TimeZone::UTC, write_json_row);
-        Ok(Self { columns, update, chunks: (&mut source).try_collect().await?, source })
-    }
-}
-
-/// A response's body, which stays charged until it has been sent.
-struct ChargedBody {
-    content: Vec<u8>,
-    _source: BoxStream<'static, Result<RowChunk>>,
-}
-
-impl AsRef<[u8]> for ChargedBody {
-    fn as_ref(&self) -> &[u8] {
-        &self.content
-    }
 }
 
 /// All of the document but `data`.
@@ -208,10 +149,14 @@ impl<'a> Responder<'a> {
             Reply::Failed(error) => document.error = Some(format_error(error)),
         }
         let content = serde_json::to_vec(&document).expect("the document has only string keys");
-        let (mut headers, body) = match reply {
-            Reply::Rows { rows, .. } => (HeaderMap::new(), append_rows(content, rows)),
-            Reply::Updated(update) => (update.headers, content.into()),
-            _ => (HeaderMap::new(), content.into()),
+        let mut headers = HeaderMap::new();
+        let body = match reply {
+            Reply::Rows { rows, .. } => rows.into_body(content, &mut headers),
+            Reply::Updated(update) => {
+                headers = update.headers;
+                content.into()
+            }
+            _ => content.into(),
         };
         headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
         headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
@@ -221,17 +166,4 @@ impl<'a> Responder<'a> {
         }
         (headers, body).into_response()
     }
-}
-
-/// Adds the member `data` to the JSON object `content`, unless there is no row.
-fn append_rows(mut content: Vec<u8>, EncodedRows { chunks, source, .. }: EncodedRows) -> Bytes {
-    if let Some((first, rest)) = chunks.split_first() {
-        content.reserve_exact(chunks.iter().map(|chunk| chunk.bytes.len()).sum::<usize>() + 16);
-        content.pop();
-        content.extend_from_slice(br#","data":["#);
-        content.extend_from_slice(&first.bytes[1..]);
-        rest.iter().for_each(|chunk| content.extend_from_slice(&chunk.bytes));
-        content.extend_from_slice(b"]}");
-    }
-    Bytes::from_owner(ChargedBody { content, _source: source })
 }

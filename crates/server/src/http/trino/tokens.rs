@@ -55,6 +55,8 @@ pub(super) enum Position {
     Report,
     /// Like `Start`, but the statement was sealed under another peer secret, and cannot be started here.
     UnreadableStart,
+    /// Like `Rows`, but the client already has `row_offset` of those rows.
+    RemainingRows { part_index: usize, row_offset: usize },
 }
 
 impl Token {

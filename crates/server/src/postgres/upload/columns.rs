@@ -5,9 +5,10 @@ use std::sync::Arc;
 use arrow::array::{
     Array, ArrayRef, BinaryViewArray, RecordBatch, StringViewArray, new_null_array,
 };
-use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, Field, SchemaRef};
+use arrow::compute::{CastOptions, cast_with_options, concat};
+use arrow::datatypes::{DataType, Field, FieldRef, SchemaRef};
 use datafusion::scalar::ScalarValue;
+use itertools::Itertools;
 use pgwire::api::Type;
 use serde::de::IgnoredAny;
 use shoal_core::{Error, ErrorKind, Result};
@@ -17,6 +18,11 @@ use super::records::{Records, check_encoding, locate_error};
 use crate::encoding::Format;
 use crate::postgres::parameters::{decode_value, read_decimal_text};
 use crate::types::{get_column_type, get_list_element};
+
+/// A `ScalarValue` of an array takes hundreds of bytes, so only this many exist at a time.
+const MAX_SCALAR_COUNT: usize = 1024;
+/// The size of a string's view.
+const VIEW_BYTES: usize = 16;
 
 pub(super) struct RowConverter {
     schema: SchemaRef,
@@ -38,6 +44,24 @@ impl RowConverter {
             converters: converters.collect::<Result<_>>()?,
             session: session.clone(),
         })
+    }
+
+    /// Returns the most memory that `records` take until their batch has been encoded.
+    pub(super) fn estimate_bytes(&self, records: &Records) -> usize {
+        let estimate_column = |(field, values): (&FieldRef, &BinaryViewArray)| {
+            let element = get_list_element(field.data_type());
+            let element_count: usize = match element {
+                // A binary element has a length of 4 bytes.
+                Some(_) if self.is_binary => values.total_bytes_len() / size_of::<u32>(),
+                Some(_) => values.iter().flatten().flatten().filter(|it| **it == b',').count(),
+                None => 0,
+            };
+            let width =
+                element.unwrap_or(field).data_type().primitive_width().unwrap_or(VIEW_BYTES);
+            // The converted values exist twice while they are concatenated or encoded.
+            3 * values.total_bytes_len() + 2 * (values.len() + element_count) * width
+        };
+        self.schema.fields().iter().zip(&records.columns).map(estimate_column).sum()
     }
 
     /// An error is that of the first bad value.
@@ -186,8 +210,13 @@ fn collect_values<T>(
         Some(value) => value.cast_to(field.data_type()).map_err(convert_error),
         None => Ok(null.clone()),
     };
-    itertools::process_results(values.map(convert), |it| ScalarValue::iter_to_array(it))?
-        .map_err(convert_error)
+    let collect_chunk = |chunk: itertools::Chunk<_>| {
+        itertools::process_results(chunk, |it| ScalarValue::iter_to_array(it))?
+            .map_err(convert_error)
+    };
+    let scalars = values.map(convert).chunks(MAX_SCALAR_COUNT);
+    let chunks: Vec<_> = scalars.into_iter().map(collect_chunk).try_collect()?;
+    concat(&Vec::from_iter(chunks.iter().map(AsRef::as_ref))).map_err(|it| convert_error(it.into()))
 }
 
 fn report_invalid_binary(column_type: &Type) -> Error {

@@ -8,7 +8,7 @@ mod records;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use pgwire::messages::copy::CopyInResponse;
 use shoal_core::{Error, Result};
 use shoal_sql::{CopyFormat, CopyOptions, Query, TemporaryObject};
@@ -20,7 +20,7 @@ use super::connection::Connection;
 use super::statements::{Outcome, run_cancellably, run_interruptibly};
 use super::wire::{CopyInput, Failure, Wire};
 use crate::request_memory::MIN_CHARGED_BYTES;
-use crate::writes::{UPLOAD_BATCH_BYTES, release_upload};
+use crate::writes::{UPLOAD_BATCH_BYTES, release_upload, reserve_upload_batch};
 
 /// The number of threads that convert the values of one upload.
 const CONVERSION_CONCURRENCY: usize = 3;
@@ -82,17 +82,18 @@ impl Connection {
                 false => Some(memory.admit_upload(user).await?),
             };
             let converter = Arc::new(converter);
-            let convert = move |records| {
-                let converter = Arc::clone(&converter);
-                async { run_blocking(move || converter.convert_records(records)).await? }
-            };
-            let blocks =
-                stream::try_unfold(Some(BlockReader { wire, input, splitter, data }), read_block);
-            // Unlike `try_buffered`, this reports the errors in the order of their lines.
-            let batches = blocks.map(move |records| {
-                let conversion = records.map(&convert);
-                async { conversion?.await }
+            let codec = memory.open_codec(user);
+            let reader = BlockReader { wire, input, splitter, data, has_records: false };
+            let blocks = stream::try_unfold(Some(reader), read_block).and_then(move |records| {
+                let (converter, codec) = (Arc::clone(&converter), codec.clone());
+                async move {
+                    let permit = reserve_upload_batch(&codec, converter.estimate_bytes(&records));
+                    let permit = permit.await?;
+                    Ok(move || Ok((converter.convert_records(records)?, permit)))
+                }
             });
+            // Unlike `try_buffered`, this reports the errors in the order of their lines.
+            let batches = blocks.map(|convert| async { run_blocking(convert?).await? });
             let batches = batches.buffered(CONVERSION_CONCURRENCY).boxed();
             self.service.get_write_service()?.save_upload(schema, batches).await
         };
@@ -106,20 +107,25 @@ struct BlockReader<'a> {
     splitter: RecordSplitter,
     /// The bytes that are not split yet.
     data: Vec<u8>,
+    /// Whether those may have complete records.
+    has_records: bool,
 }
 
 /// Returns the next records, and `reader` unless they are the last.
 async fn read_block(
     reader: Option<BlockReader<'_>>,
 ) -> Result<Option<(Records, Option<BlockReader<'_>>)>> {
-    let Some(BlockReader { wire, input, mut splitter, mut data }) = reader else { return Ok(None) };
-    let min_bytes = data.len() + UPLOAD_BATCH_BYTES / 2;
+    let Some(BlockReader { wire, input, mut splitter, mut data, has_records }) = reader else {
+        return Ok(None);
+    };
+    let min_bytes = if has_records { 0 } else { data.len() + UPLOAD_BATCH_BYTES / 2 };
     wire.read_copy_data(input, &mut data, min_bytes).await?;
     let is_last = input.is_complete();
     let split = move || (splitter.split_records(&mut data, is_last), splitter, data);
     let (records, splitter, data) = run_blocking(split).await?;
-    let has_more = !is_last && records.error.is_none();
-    Ok(Some((records, has_more.then_some(BlockReader { wire, input, splitter, data }))))
+    let has_more = (!is_last || records.is_full) && records.error.is_none();
+    let reader = BlockReader { wire, input, splitter, data, has_records: records.is_full };
+    Ok(Some((records, has_more.then_some(reader))))
 }
 
 async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T> {

@@ -9,6 +9,7 @@ use shoal_sql::{CopyFormat, CopyOptions};
 
 use crate::postgres::copy::BINARY_HEADER;
 use crate::postgres::wire::MAX_MESSAGE_BYTES;
+use crate::writes::{UPLOAD_BATCH_BYTES, UPLOAD_BATCH_VALUE_COUNT};
 
 const MAX_RECORD_BYTES: usize = MAX_MESSAGE_BYTES;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
@@ -23,6 +24,8 @@ pub(super) struct Records {
     pub(super) line_numbers: Vec<u64>,
     /// The error of the record that follows them. An error in one of their values precedes it.
     pub(super) error: Option<Error>,
+    /// Whether they have the most values of a batch, so that more records may be complete.
+    pub(super) is_full: bool,
 }
 
 struct Value {
@@ -100,11 +103,16 @@ impl RecordSplitter {
         })
     }
 
-    /// Removes the complete records from `data`, all of which must be such if it `is_last`.
+    /// Removes a batch of complete records from `data`, all of which must be such if it `is_last`.
     pub(super) fn split_records(&mut self, data: &mut Vec<u8>, is_last: bool) -> Records {
-        let mut columns = Vec::from_iter(self.names.iter().map(|_| BinaryViewBuilder::new()));
+        let mut columns =
+            Vec::from_iter(self.names.iter().map(|_| BinaryViewBuilder::with_capacity(0)));
         let (mut line_numbers, mut rest) = (Vec::new(), &data[..]);
+        let max_row_count = UPLOAD_BATCH_VALUE_COUNT.div_ceil(self.names.len().max(1));
         let error = loop {
+            if line_numbers.len() == max_row_count {
+                break None;
+            }
             let line_number = self.line_number;
             match self.take_record(&mut rest, is_last) {
                 Ok(Some(true)) => self.append_values(&mut columns),
@@ -122,7 +130,12 @@ impl RecordSplitter {
             line_numbers.push(line_number);
         };
         data.drain(..data.len() - rest.len());
-        Records { columns: columns.iter_mut().map(|it| it.finish()).collect(), line_numbers, error }
+        // A long record must not keep its buffers.
+        if self.bytes.capacity() > UPLOAD_BATCH_BYTES {
+            self.bytes = Vec::new();
+        }
+        let columns = columns.iter_mut().map(|it| it.finish()).collect();
+        Records { columns, is_full: line_numbers.len() == max_row_count, line_numbers, error }
     }
 
     /// Returns whether the next record of `input` is a row, or `None` if there is no complete one.
@@ -412,7 +425,7 @@ mod tests {
         let (mut pending, mut rows) = (head.to_vec(), Vec::new());
         for block in tail.chunks(block_bytes).chain([&[][..]]) {
             pending.extend(block);
-            let Records { columns, line_numbers, error } =
+            let Records { columns, line_numbers, error, .. } =
                 splitter.split_records(&mut pending, block.is_empty());
             for (index, number) in line_numbers.iter().enumerate() {
                 let values = columns.iter().map(|it| it.iter().nth(index).unwrap());
