@@ -84,6 +84,7 @@ mod stream;
 mod struct_fields;
 mod tasks;
 mod value_lookup;
+mod wide_deltas;
 mod zstd_pages;
 
 pub use constant::Constant;

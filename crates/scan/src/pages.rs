@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::{Buf, Bytes};
 use parquet::arrow::arrow_reader::RowGroups;
-use parquet::basic::Compression;
+use parquet::basic::{Compression, Type as PhysicalType};
 use parquet::column::page::{PageIterator, PageReader};
 use parquet::errors::Result;
 use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, RowGroupMetaData};
@@ -15,6 +15,7 @@ use parquet::file::serialized_reader::SerializedPageReader;
 
 use crate::footer::get_chunk_range;
 use crate::row_group::LoadedRowGroup;
+use crate::wide_deltas::WideDeltaPages;
 use crate::zstd_pages::ZstdPages;
 
 impl LoadedRowGroup {
@@ -46,11 +47,15 @@ pub(crate) fn open_chunk(
 ) -> Result<Box<dyn PageReader>> {
     // The row count is used only with an offset index.
     let open_pages = |column: &_| SerializedPageReader::new(chunk, column, 0, None);
-    Ok(if matches!(column.compression(), Compression::ZSTD(_)) {
+    let pages: Box<dyn PageReader> = if matches!(column.compression(), Compression::ZSTD(_)) {
         let column = column.clone().into_builder().set_compression(Compression::UNCOMPRESSED);
         Box::new(ZstdPages(open_pages(&column.build()?)?))
     } else {
         Box::new(open_pages(column)?)
+    };
+    Ok(match column.column_type() {
+        PhysicalType::INT32 => Box::new(WideDeltaPages::new(pages, column.column_descr())),
+        _ => pages,
     })
 }
 
