@@ -8,4 +8,4 @@
 
 **Test.** `test_first_load_continues_after_its_query_has_timed_out`.
 
-**Cost.** A cancelled query's first load uses CPU time and memory until it ends. A later load that is slow, as after many commits, still ends with its query.
+**Cost.** A cancelled query's first load uses CPU time and memory until it ends. [Later loads](m4-table-loads.md) now continue too.

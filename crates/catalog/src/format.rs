@@ -104,6 +104,11 @@ pub(crate) trait TableSource: Send + Sync {
 
     fn get_current_schema(&self) -> SchemaRef;
 
+    /// Returns the size of its file index.
+    fn get_index_bytes(&self) -> usize {
+        0
+    }
+
     /// Identifies this state in the lookups that nodes share.
     fn get_state_digest(&self) -> u128;
 

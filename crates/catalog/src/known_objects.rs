@@ -8,15 +8,15 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use shoal_core::{Error, Result, TestSwitch};
+use shoal_core::{Result, TestSwitch};
 use shoal_sql::View;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
-use crate::MAX_TRACKED_TABLES;
 use crate::backend::{Backend, TableState};
 use crate::format::TableSource;
 use crate::iceberg::{ListKey, ManifestCache, TableMetadata, find_current_list_key};
+use crate::{MAX_TRACKED_TABLES, run_detached};
 
 /// A wrong prediction delays no query, but wastes its work during the lookup.
 const MAX_MISS_SHARE: f64 = 0.3;
@@ -70,7 +70,7 @@ struct Observations {
     miss_share: f64,
     last_used_at: Option<Instant>,
     /// Whether a lookup is in flight that continues without its query.
-    has_first_load: bool,
+    has_detached_lookup: bool,
     is_polling: bool,
     tasks: JoinSet<()>,
 }
@@ -129,25 +129,19 @@ impl KnownObject {
 
     /// Calls [`Backend::pin_table`], and learns from its outcome.
     ///
-    /// If the call is dropped during a first load, that continues. Otherwise a table that takes longer
-    /// to load than its queries' timeout would never load.
+    /// One lookup of a name at a time continues if its call is dropped. Otherwise a table, or a large
+    /// commit, that takes longer to load than its queries' timeout would never load.
     pub(crate) async fn pin_state(self: &Arc<Self>) -> Result<Option<TableState>> {
-        let is_first_load = {
-            let mut observations = self.observations.lock();
-            observations.latest.as_ref().is_none_or(|it| it.state.upgrade().is_none())
-                && !std::mem::replace(&mut observations.has_first_load, true)
-        };
-        if !is_first_load {
+        if std::mem::replace(&mut self.observations.lock().has_detached_lookup, true) {
             return self.look_up_state().await;
         }
         let object = Arc::clone(self);
-        let load = async move {
+        let lookup = async move {
             let outcome = object.look_up_state().await;
-            object.observations.lock().has_first_load = false;
+            object.observations.lock().has_detached_lookup = false;
             outcome
         };
-        let outcome = self.runtime.spawn(load).await;
-        outcome.map_err(|error| Error::internal(format!("a table's first load failed: {error}")))?
+        run_detached(&self.runtime, lookup).await
     }
 
     async fn look_up_state(self: &Arc<Self>) -> Result<Option<TableState>> {

@@ -26,6 +26,7 @@ mod format;
 mod hadoop;
 mod hive;
 mod iceberg;
+mod index_memory;
 mod join_pruning;
 mod known_objects;
 mod listed_tables;
@@ -93,4 +94,13 @@ async fn run_decoder<T: Send + 'static>(
 ) -> shoal_core::Result<T> {
     let outcome = runtime.spawn_blocking(decode).await;
     outcome.map_err(|error| Error::internal(format!("metadata decoder failed: {error}")))?
+}
+
+/// Runs `load` as a task that continues if the caller is cancelled.
+async fn run_detached<T: Send + 'static>(
+    runtime: &tokio::runtime::Handle,
+    load: impl Future<Output = shoal_core::Result<T>> + Send + 'static,
+) -> shoal_core::Result<T> {
+    let outcome = runtime.spawn(load).await;
+    outcome.map_err(|error| Error::internal(format!("a load of metadata failed: {error}")))?
 }

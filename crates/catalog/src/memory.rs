@@ -9,6 +9,7 @@ use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 use shoal_core::{Error, Result};
 
 use crate::MAX_TRACKED_TABLES;
+use crate::index_memory::IndexMemory;
 
 /// Sizes the eviction policy's history. It does not limit the number of entries.
 const ESTIMATED_ENTRY_COUNT: usize = 4096;
@@ -17,6 +18,8 @@ const ESTIMATED_ENTRY_COUNT: usize = 4096;
 const ENTRY_OVERHEAD_BYTES: u64 = 512;
 
 const MIN_TABLE_CACHE_BYTES: u64 = 16 << 20;
+/// A value is large from this part of its cache on.
+const LARGE_VALUE_DIVISOR: u64 = 64;
 
 pub(crate) type MemoryCache<K, V> = Cache<K, Arc<V>, MemoryWeighter>;
 
@@ -50,11 +53,34 @@ where
 
 /// What a node keeps of each table between lookups, limited by the memory of the tables' metadata and
 /// by [`MAX_TRACKED_TABLES`].
-pub(crate) struct TableCache<K, V>(Cache<K, (Arc<V>, u64), MemoryWeighter>);
+pub(crate) struct TableCache<K, V>(Arc<Cache<K, (Arc<V>, u64), MemoryWeighter>>);
 
 impl<K: Eq + Hash + Clone, V> TableCache<K, V> {
     pub(crate) fn new(memory_bytes: u64) -> Result<Self> {
-        create_weighted_cache(memory_bytes.max(MIN_TABLE_CACHE_BYTES)).map(Self)
+        create_weighted_cache(memory_bytes.max(MIN_TABLE_CACHE_BYTES)).map(|it| Self(it.into()))
+    }
+
+    /// Makes the large values that are not in use give way when `memory` is full.
+    pub(crate) fn with_eviction(self, memory: &IndexMemory) -> Self
+    where
+        K: Send + Sync + 'static,
+        V: Send + Sync + 'static,
+    {
+        let cache = Arc::downgrade(&self.0);
+        memory.add_evictor(move || {
+            let Some(cache) = cache.upgrade() else { return };
+            let max_weight = cache.capacity() / LARGE_VALUE_DIVISOR;
+            cache.retain(|_, (value, weight)| *weight < max_weight || Arc::strong_count(value) > 1);
+        });
+        self
+    }
+
+    pub(crate) fn insert_value(&self, key: K, value: Arc<V>, memory_bytes: usize) {
+        self.0.insert(key, (value, self.compute_weight(memory_bytes as u64)));
+    }
+
+    pub(crate) fn remove_value(&self, key: &K) {
+        self.0.remove(key);
     }
 
     pub(crate) fn get_or_create(&self, key: &K, create: impl FnOnce() -> V) -> Arc<V> {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_core::Result;
+use shoal_core::{ErrorKind, Result};
+use shoal_storage::RETRY_DURATION;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
@@ -32,6 +33,7 @@ struct State<T> {
 struct FinishedLookup<T> {
     index: u64,
     started_at: Instant,
+    ended_at: Instant,
     outcome: Result<T>,
 }
 
@@ -79,18 +81,24 @@ impl<T: Clone> SharedLookup<T> {
         Self { max_in_flight: MAX_OVERLAPPING_LOOKUPS, ..Self::default() }
     }
 
-    /// Returns the outcome of a lookup that began during this call. `look_up` takes the result of
+    /// Returns the outcome of a lookup that began during this call, or the error of an earlier one whose
+    /// service stayed unavailable for [`RETRY_DURATION`] of this call. `look_up` takes the result of
     /// [`Self::get_previous_value`].
     pub(crate) async fn run_lookup<F: Future<Output = Result<T>>>(
         &self,
         look_up: impl FnOnce(Option<T>) -> F,
     ) -> Result<T> {
-        let first_valid_index = self.state.lock().started_count;
+        let (first_valid_index, arrived_at) = (self.state.lock().started_count, Instant::now());
+        let is_valid = |lookup: &&FinishedLookup<T>| {
+            lookup.index >= first_valid_index
+                || lookup.ended_at >= arrived_at + RETRY_DURATION
+                    && lookup.outcome.as_ref().is_err_and(|it| it.kind == ErrorKind::Unavailable)
+        };
         let (index, started_at) = loop {
             let lookup_ended = self.lookup_ended.notified();
             let start_time = {
                 let mut state = self.state.lock();
-                if let Some(it) = state.latest.as_ref().filter(|it| it.index >= first_valid_index) {
+                if let Some(it) = state.latest.as_ref().filter(is_valid) {
                     return it.outcome.clone();
                 }
                 let start_time = state.find_start_time(first_valid_index, self.max_in_flight);
@@ -109,7 +117,12 @@ impl<T: Clone> SharedLookup<T> {
         };
         let _guard = InFlightGuard { shared: self, index };
         let outcome = look_up(self.get_previous_value()).await;
-        self.record_outcome(FinishedLookup { index, started_at, outcome: outcome.clone() });
+        self.record_outcome(FinishedLookup {
+            index,
+            started_at,
+            ended_at: Instant::now(),
+            outcome: outcome.clone(),
+        });
         outcome
     }
 

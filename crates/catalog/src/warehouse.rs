@@ -8,7 +8,6 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, join, stream};
 use shoal_core::{ErrorKind, Result};
 use shoal_storage::Storage;
-use tokio::runtime::Handle;
 
 use crate::backend::{Backend, ObjectKind, TableState, is_valid_name};
 use crate::commit::{Committer, HadoopCommitter};
@@ -48,13 +47,7 @@ impl Warehouse {
         storage.resolve(url)?;
         Ok(Self {
             url: url.strip_suffix('/').unwrap_or(url).to_owned(),
-            directories: DirectoryLoader::new(
-                storage.clone(),
-                Handle::current(),
-                manifests.budget.clone(),
-                directory_bytes,
-                true,
-            )?,
+            directories: DirectoryLoader::new(storage.clone(), &manifests, directory_bytes, true)?,
             delta_tables: DeltaLoader::new(storage.clone(), &manifests)?,
             storage,
             trackers: TableCache::new(manifests.memory_bytes)?,

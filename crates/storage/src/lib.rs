@@ -46,13 +46,13 @@ pub use crate::credentials::create_aws_provider;
 pub use crate::error::{
     attribute_to_store, classify_error, is_failed_precondition, is_out_of_space,
 };
-pub use crate::listing::ListRange;
 use crate::listing::ListScope;
+pub use crate::listing::{ListRange, PageCheck};
 pub use crate::local_store::is_hidden_name;
 pub use crate::location::is_valid_url;
 use crate::location::{Location, Provider};
 pub use crate::mounts::MountVerifier;
-pub use crate::policy::{Policy, RequestClass, ServiceProfile};
+pub use crate::policy::{Policy, RETRY_DURATION, RequestClass, ServiceProfile};
 pub use crate::renewal::{IssuedSecret, RenewingSecret};
 pub use crate::request::{get_e_tag, get_read_bytes};
 pub use crate::text::strip_byte_order_mark;

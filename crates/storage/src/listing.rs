@@ -1,6 +1,8 @@
 //! Lists directories. Each page is timed, hedged and retried by itself, so the chance that a
 //! listing succeeds does not fall with its length.
 
+use std::sync::Arc;
+
 use futures::TryStreamExt;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::{DELIMITER, Path};
@@ -25,7 +27,15 @@ pub struct ListRange {
     pub first_page_size: Option<usize>,
     /// With `end_before`, the listing may end after the page that reaches this number of keys.
     pub key_limit: Option<usize>,
+    /// Sees each page before it is kept. Its error ends the listing.
+    pub check_page: Option<PageCheck>,
 }
+
+/// See [`ListRange::check_page`].
+pub type PageCheck = Arc<dyn Fn(&[ObjectMeta]) -> Result<()> + Send + Sync>;
+
+/// The number of a local disk's files that count as a page.
+const LOCAL_PAGE_LENGTH: usize = 1000;
 
 /// Which entries of a directory a listing returns.
 #[derive(Clone)]
@@ -57,6 +67,9 @@ impl Bucket {
         let prefix = format!("{directory}{}", range.prefix);
         let [offset, end] =
             [range.start_after, range.end_before].map(|it| Some(format!("{directory}{}", it?)));
+        let check_page = |objects: &[ObjectMeta]| {
+            range.check_page.as_ref().map_or(Ok(()), |check| check(objects))
+        };
         let mut listing = match &self.client.paginator {
             Some(paginator) => {
                 // A directory bucket does not sort, and accepts only a directory as the prefix.
@@ -71,10 +84,11 @@ impl Bucket {
                     ..PaginatedListOptions::default()
                 };
                 let key_limit = end.and(range.key_limit).unwrap_or(usize::MAX);
-                self.collect_pages(paginator.as_ref(), prefix, end, key_limit, options).await?
+                self.collect_pages(paginator.as_ref(), prefix, end, key_limit, options, &check_page)
+                    .await?
             }
             None => {
-                let list = || self.list_local_directory(path, is_delimited);
+                let list = || self.list_local_directory(path, is_delimited, &check_page);
                 self.policy.run_in_scope(path.as_ref(), RequestClass::List, list).await?
             }
         };
@@ -97,6 +111,7 @@ impl Bucket {
         end: Option<&str>,
         key_limit: usize,
         mut options: PaginatedListOptions,
+        check_page: &(impl Fn(&[ObjectMeta]) -> Result<()> + Sync),
     ) -> Result<ListResult> {
         let (directory, _) = prefix.rsplit_once(DELIMITER).unwrap_or_default();
         let prefix = Some(prefix).filter(|prefix| !prefix.is_empty());
@@ -104,6 +119,7 @@ impl Bucket {
         loop {
             let send = || apply_timeout(paginator.list_paginated(prefix, options.clone()));
             let page = self.policy.run_in_scope(directory, RequestClass::List, send).await?;
+            check_page(&page.result.objects)?;
             listing.objects.extend(page.result.objects);
             listing.common_prefixes.extend(page.result.common_prefixes);
             // A page before the last may be empty, so only the token ends a listing.
@@ -116,12 +132,22 @@ impl Bucket {
         }
     }
 
-    async fn list_local_directory(&self, path: &Path, is_delimited: bool) -> Result<ListResult> {
+    async fn list_local_directory(
+        &self,
+        path: &Path,
+        is_delimited: bool,
+        check_page: &(impl Fn(&[ObjectMeta]) -> Result<()> + Sync),
+    ) -> Result<ListResult> {
         let store = &self.client.store;
         if is_delimited {
             return store.list_with_delimiter(Some(path)).await.map_err(classify_error);
         }
-        let objects = store.list(Some(path)).try_collect().await.map_err(classify_error)?;
+        let (mut pages, mut objects) =
+            (store.list(Some(path)).try_chunks(LOCAL_PAGE_LENGTH), Vec::new());
+        while let Some(page) = pages.try_next().await.map_err(|error| classify_error(error.1))? {
+            check_page(&page)?;
+            objects.extend(page);
+        }
         Ok(ListResult { objects, ..create_empty_listing() })
     }
 }

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use crate::permits::PermitPool;
 
 /// An operation is retried for this long, so that an outage is reported within 10 s.
-const RETRY_DURATION: Duration = Duration::from_secs(7);
+pub const RETRY_DURATION: Duration = Duration::from_secs(7);
 /// Covers an operation that spends all of [`RETRY_DURATION`] in the queue or in one long transfer.
 const MIN_RETRY_COUNT: u32 = 2;
 

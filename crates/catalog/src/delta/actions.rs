@@ -155,6 +155,7 @@ impl ActionDecoder<'_> {
             has_row_count: trusted_row_count.is_some(),
             partition_hash: compute_hash(&partition),
             partition,
+            statistics_hash: compute_hash(columns.find_text("stats", row)),
             split_offsets: compute_split_offsets(size, &[]),
             vector: vector.map(Box::new),
         })

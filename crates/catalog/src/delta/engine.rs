@@ -27,6 +27,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_storage::Storage;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use url::Url;
 
 use super::log::{LOG_DIRECTORY, list_log};
@@ -40,6 +41,9 @@ const MAX_CONCURRENT_READS: usize = 32;
 /// Bounds the files that are read at once, apart from the first.
 const MAX_CONCURRENT_READ_BYTES: u64 = 16 << 20;
 
+/// See [`Admission`].
+const MAX_SMALL_LOAD_BYTES: u64 = 512 << 10;
+
 #[derive(Clone)]
 pub(super) struct LogEngine(Arc<State>);
 
@@ -52,6 +56,18 @@ struct State {
     files: Mutex<(FxHashMap<Url, Bytes>, u64)>,
     /// The kernel reports it only as text.
     storage_error: Mutex<Option<Error>>,
+    admission: Mutex<Admission>,
+}
+
+/// A load that reads much of a log needs a permit, because its memory is known only afterwards.
+pub(super) enum Admission {
+    /// It has read this many bytes, and takes a permit of the semaphore if it needs one.
+    Small(u64, Arc<Semaphore>),
+    Large {
+        _permit: OwnedSemaphorePermit,
+    },
+    /// There was no free permit, so the load fails.
+    Refused,
 }
 
 impl LogEngine {
@@ -59,9 +75,10 @@ impl LogEngine {
     pub(super) fn new(
         storage: Storage,
         table_url: &str,
-        listing: Option<(String, Vec<ObjectMeta>)>,
+        listing: Option<(String, Arc<Vec<ObjectMeta>>)>,
+        admission: Admission,
     ) -> Self {
-        let listing = Mutex::new(listing.map(|(start, files)| (start, Arc::new(files))));
+        let listing = Mutex::new(listing);
         let (files, storage_error) = Default::default();
         Self(Arc::new(State {
             storage,
@@ -69,7 +86,44 @@ impl LogEngine {
             listing,
             files,
             storage_error,
+            admission: Mutex::new(admission),
         }))
+    }
+
+    pub(super) fn is_refused(&self) -> bool {
+        matches!(*self.0.admission.lock(), Admission::Refused)
+    }
+
+    /// Fails if the load needs a permit to read `files`, and none is free.
+    fn admit_files(&self, files: &[FileMeta]) -> Result<()> {
+        let mut admission = self.0.admission.lock();
+        if let Admission::Small(read_bytes, permits) = &mut *admission {
+            let known = &self.0.files.lock().0;
+            *read_bytes += files
+                .iter()
+                .filter(|it| !known.contains_key(&it.location))
+                .map(|it| it.size)
+                .sum::<u64>();
+            if *read_bytes > MAX_SMALL_LOAD_BYTES {
+                let permit = Arc::clone(permits).try_acquire_owned();
+                *admission =
+                    permit.map_or(Admission::Refused, |_permit| Admission::Large { _permit });
+            }
+        }
+        match *admission {
+            Admission::Refused => {
+                Err(Error::new(ErrorKind::Busy, "other Delta logs are being replayed"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the contents of `files`, which it reads at once.
+    fn read_group(&self, files: &[FileMeta]) -> KernelResult<Vec<Bytes>> {
+        self.wait_for(async {
+            self.admit_files(files)?;
+            try_join_all(files.iter().map(|it| self.read_file(&it.location))).await
+        })
     }
 
     pub(super) fn get_table_url(&self) -> &str {
@@ -151,9 +205,7 @@ impl LogEngine {
             has_room
         });
         let engine = self.clone();
-        let read_group = move |group: Vec<FileMeta>| match engine
-            .wait_for(try_join_all(group.iter().map(|it| engine.read_file(&it.location))))
-        {
+        let read_group = move |group: Vec<FileMeta>| match engine.read_group(&group) {
             Ok(contents) => contents.into_iter().zip(group).map(Ok).collect(),
             Err(error) => vec![Err(error)],
         };
@@ -313,7 +365,7 @@ impl ParquetHandler for LogEngine {
 
     fn read_parquet_footer(&self, file: &FileMeta) -> KernelResult<ParquetFooter> {
         let metadata = ArrowReaderMetadata::load(
-            &self.wait_for(self.read_file(&file.location))?,
+            &self.read_group(std::slice::from_ref(file))?.remove(0),
             reader_options(),
         )?;
         Ok(ParquetFooter {

@@ -2,16 +2,20 @@
 //!
 //! Files are sorted by partition and age, and the hash of a file's URL decides whether it starts a
 //! chunk. So a commit rebuilds only the chunks that it changes, and every node has the same chunks and
-//! file groups, whichever checkpoint it started from.
+//! file groups, whichever checkpoint it started from. Versions that were replayed separately share
+//! their equal chunks too.
 
+use std::hash::Hash;
 use std::num::NonZeroU64;
-use std::sync::Arc;
+use std::ops::Deref;
+use std::sync::{Arc, OnceLock};
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use shoal_scan::{Constant, Deletes};
-use xxhash_rust::xxh3::xxh3_64;
+use shoal_scan::{Constant, Deletes, WeakMap};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::file_groups::{assign_groups_in_order, weigh_file};
+use crate::index_memory::{IndexCharge, IndexMemory};
 use crate::pruning::{BoundsIndex, BoundsIndexBuilder};
 
 const MEAN_CHUNK_LENGTH: u64 = 256;
@@ -27,6 +31,8 @@ pub(super) struct DataFile {
     pub has_row_count: bool,
     pub partition: Box<[Constant]>,
     pub partition_hash: u64,
+    /// Of the text from which its bounds and its row count were read.
+    pub statistics_hash: u64,
     pub split_offsets: Box<[u64]>,
     /// The unique ID of the deletion vector, and its deletes.
     pub vector: Option<Box<(String, Deletes)>>,
@@ -65,11 +71,11 @@ pub(super) struct Chunk {
     pub bounds: Arc<BoundsIndex>,
     pub row_count: u64,
     url_hashes: Vec<u64>,
-    memory_bytes: usize,
+    charge: IndexCharge,
 }
 
 impl Chunk {
-    fn new(entries: &[IndexedFile]) -> Self {
+    fn new(entries: &[IndexedFile], memory: &Arc<IndexMemory>) -> Self {
         let mut bounds = BoundsIndexBuilder::new(entries.len());
         for (container, entry) in entries.iter().enumerate() {
             for (dimension, column) in entry.bounds.list_columns() {
@@ -89,10 +95,67 @@ impl Chunk {
             group_ids: group_ids.collect(),
             row_count: files.iter().map(|it| it.row_count).fold(0, u64::saturating_add),
             url_hashes: files.iter().map(|it| it.url_hash).collect(),
-            memory_bytes: bounds.get_memory_bytes() + file_bytes.sum::<usize>(),
+            charge: memory.create_charge(bounds.get_memory_bytes() + file_bytes.sum::<usize>()),
             bounds,
             files,
         }
+    }
+}
+
+/// The chunks that any snapshot has, by a digest of their content.
+pub(super) struct ChunkPool {
+    chunks: WeakMap<u128, SharedChunk>,
+    pub memory: Arc<IndexMemory>,
+}
+
+/// Its chunk exists once it is in a [`FileIndex`].
+#[derive(Default)]
+pub(super) struct SharedChunk(OnceLock<Chunk>);
+
+impl Deref for SharedChunk {
+    type Target = Chunk;
+
+    fn deref(&self) -> &Chunk {
+        self.0.get().expect("only the pool has a chunk that is not built")
+    }
+}
+
+impl ChunkPool {
+    pub(super) fn new(memory: Arc<IndexMemory>) -> Self {
+        Self { chunks: WeakMap::new(true), memory }
+    }
+
+    /// Moves `entries` into further elements of `chunks`. `schema_digest` identifies their table and the
+    /// schema by which they were decoded.
+    fn build_chunks(
+        &self,
+        schema_digest: u128,
+        entries: &mut Vec<IndexedFile>,
+        chunks: &mut Vec<Arc<SharedChunk>>,
+    ) {
+        metrics::counter!("shoal_catalog_delta_indexed_files_total")
+            .increment(entries.len() as u64);
+        entries.sort_by(|left, right| left.file.get_sort_key().cmp(&right.file.get_sort_key()));
+        chunks.extend(entries.chunk_by(|_, next| !next.file.starts_chunk()).map(|entries| {
+            let mut hasher = Xxh3Default::new();
+            schema_digest.hash(&mut hasher);
+            for IndexedFile { file, .. } in entries {
+                let vector = file.vector.as_ref().map(|it| &it.0);
+                (
+                    &file.url,
+                    file.size,
+                    file.modified_at,
+                    &file.partition,
+                    file.statistics_hash,
+                    vector,
+                )
+                    .hash(&mut hasher);
+            }
+            let chunk = self.chunks.get_or_create(hasher.digest128());
+            chunk.0.get_or_init(|| Chunk::new(entries, &self.memory));
+            chunk
+        }));
+        entries.clear();
     }
 }
 
@@ -101,16 +164,28 @@ pub(super) type FileKeys = Vec<(String, Option<String>)>;
 
 #[derive(Default)]
 pub(super) struct FileIndex {
-    pub chunks: Vec<Arc<Chunk>>,
+    pub chunks: Vec<Arc<SharedChunk>>,
 }
 
 impl FileIndex {
     pub(super) fn get_memory_bytes(&self) -> usize {
-        self.chunks.iter().map(|it| it.memory_bytes).sum()
+        self.chunks.iter().map(|it| it.charge.get_size_bytes()).sum()
+    }
+
+    /// Returns the size of the chunks that `other` lacks.
+    pub(super) fn measure_difference(&self, other: &Self) -> usize {
+        let shared = FxHashSet::from_iter(other.chunks.iter().map(Arc::as_ptr));
+        let own = self.chunks.iter().filter(|it| !shared.contains(&Arc::as_ptr(it)));
+        own.map(|it| it.charge.get_size_bytes()).sum::<usize>() + size_of_val(&self.chunks[..])
     }
 
     /// Returns the index without the files `removed`, and with `added`.
-    pub(super) fn apply_changes(&self, mut added: Vec<IndexedFile>, removed: &FileKeys) -> Self {
+    pub(super) fn apply_changes(
+        &self,
+        (pool, schema_digest): (&ChunkPool, u128),
+        mut added: Vec<IndexedFile>,
+        removed: &FileKeys,
+    ) -> Self {
         let hashes = FxHashSet::from_iter(removed.iter().map(|it| xxh3_64(it.0.as_bytes())));
         let keys =
             FxHashSet::from_iter(removed.iter().map(|(url, id)| (url.as_str(), id.as_deref())));
@@ -137,7 +212,7 @@ impl FileIndex {
         let (mut chunks, mut pending) = (Vec::new(), added);
         for (index, chunk) in self.chunks.iter().enumerate() {
             if !is_changed[index] {
-                build_chunks(&mut pending, &mut chunks);
+                pool.build_chunks(schema_digest, &mut pending, &mut chunks);
                 chunks.push(chunk.clone());
                 continue;
             }
@@ -149,19 +224,9 @@ impl FileIndex {
             }));
             pending.extend(additions.remove(&index).unwrap_or_default());
         }
-        build_chunks(&mut pending, &mut chunks);
+        pool.build_chunks(schema_digest, &mut pending, &mut chunks);
         Self { chunks }
     }
-}
-
-/// Moves `entries` into new elements of `chunks`.
-fn build_chunks(entries: &mut Vec<IndexedFile>, chunks: &mut Vec<Arc<Chunk>>) {
-    metrics::counter!("shoal_catalog_delta_indexed_files_total").increment(entries.len() as u64);
-    entries.sort_by(|left, right| left.file.get_sort_key().cmp(&right.file.get_sort_key()));
-    chunks.extend(
-        entries.chunk_by(|_, next| !next.file.starts_chunk()).map(|it| Arc::new(Chunk::new(it))),
-    );
-    entries.clear();
 }
 
 #[cfg(test)]
@@ -185,6 +250,7 @@ mod tests {
             has_row_count: true,
             partition: Box::default(),
             partition_hash: number % 3,
+            statistics_hash: 0,
             split_offsets: Box::default(),
             vector: None,
         };
@@ -205,6 +271,7 @@ mod tests {
         let (mut random, mut live, mut index) =
             (StdRng::seed_from_u64(1), BTreeSet::new(), FileIndex::default());
         let mut max_chunk_count = 0;
+        let pool = ChunkPool::new(IndexMemory::new(u64::MAX));
         for _ in 0..300 {
             let mut numbers = BTreeSet::from_iter(
                 (0..random.random_range(1..40)).map(|_| random.random_range(0..4000)),
@@ -217,11 +284,17 @@ mod tests {
                     .map(|it| it.files[0].url.parse::<u64>().unwrap()),
             );
             let removed = numbers.intersection(&live).map(|it| (it.to_string(), None)).collect();
-            index =
-                index.apply_changes(numbers.difference(&live).map(create_file).collect(), &removed);
+            index = index.apply_changes(
+                (&pool, 0),
+                numbers.difference(&live).map(create_file).collect(),
+                &removed,
+            );
             live = &live ^ &numbers;
-            let expected = FileIndex::default()
-                .apply_changes(live.iter().map(create_file).collect(), &Vec::new());
+            let expected = FileIndex::default().apply_changes(
+                (&pool, 1),
+                live.iter().map(create_file).collect(),
+                &Vec::new(),
+            );
             assert_eq!(describe(&index), describe(&expected));
             max_chunk_count = max_chunk_count.max(index.chunks.len());
         }

@@ -8,24 +8,24 @@ use delta_kernel::history_manager::{HistoryCommitType, latest_version_as_of};
 use delta_kernel::{Snapshot, SnapshotRef};
 use object_store::ObjectMeta;
 use shoal_core::{Error, ErrorKind, Result, TableVersion};
-use shoal_scan::DamagedFiles;
+use shoal_scan::{DamagedFiles, WeakMap};
 use shoal_storage::Storage;
+use tokio::sync::{Mutex, Semaphore};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::column_history::list_column_history;
-use super::engine::{KERNEL_ROOT, LogEngine};
+use super::engine::{Admission, KERNEL_ROOT, LogEngine};
+use super::index::ChunkPool;
 use super::log::{format_version, has_log, list_log, list_version, parse_version};
 use super::snapshot::DeltaSnapshot;
 use crate::format::{ColumnIds, TableFormat, TableSource};
 use crate::iceberg::ManifestCache;
-use crate::memory::{MemoryCache, MemorySize, TableCache, create_cache};
+use crate::memory::TableCache;
 use crate::run_decoder;
 use crate::shared_lookup::SharedLookup;
 
 /// The kernel's snapshot lists each commit since its checkpoint. After this many it takes a new checkpoint.
 const MAX_COMMIT_COUNT: u64 = 1000;
-/// The index of one table may take this many times the size limit of one metadata file.
-const INDEX_SIZE_FACTOR: u64 = 5;
 /// Earlier versions get one part in this many of the memory.
 const HISTORY_MEMORY_DIVISOR: u64 = 4;
 
@@ -39,9 +39,17 @@ pub(crate) struct DeltaLoader {
 struct SharedState {
     storage: Storage,
     damaged_files: Arc<DamagedFiles>,
-    /// The earlier versions that queries have read, by the table's URL and ID, and the version.
-    snapshots: MemoryCache<(String, String, u64), DeltaSnapshot>,
+    chunks: ChunkPool,
+    /// See [`Admission`].
+    replay_permits: Arc<Semaphore>,
+    /// The earlier versions that queries have read.
+    snapshots: TableCache<VersionKey, DeltaSnapshot>,
+    /// Each is locked during the load of its version.
+    version_locks: WeakMap<VersionKey, Mutex<()>>,
 }
+
+/// A table's URL and ID, and a version.
+type VersionKey = (String, String, u64);
 
 /// The version of a table that was current during a lookup.
 struct DeltaTable {
@@ -60,9 +68,16 @@ impl DeltaLoader {
         let shared = Arc::new(SharedState {
             storage,
             damaged_files,
-            snapshots: create_cache(history_bytes)?,
+            chunks: ChunkPool::new(manifests.index_memory.clone()),
+            replay_permits: manifests.replay_permits.clone(),
+            snapshots: TableCache::new(history_bytes)?.with_eviction(&manifests.index_memory),
+            version_locks: WeakMap::new(true),
         });
-        Ok(Self { tables: TableCache::new(memory_bytes - history_bytes)?, shared })
+        Ok(Self {
+            tables: TableCache::new(memory_bytes - history_bytes)?
+                .with_eviction(&manifests.index_memory),
+            shared,
+        })
     }
 
     /// Returns whether the directory at `url` has a Delta log.
@@ -86,8 +101,7 @@ impl DeltaLoader {
         let table = lookup
             .run_lookup(|_| self.update_table(url, lookup.get_last_success().flatten()))
             .await?;
-        self.tables
-            .set_memory_bytes(&key, table.as_ref().map_or(0, |it| it.current.get_memory_bytes()));
+        self.tables.set_memory_bytes(&key, table.as_ref().map_or(0, |it| it.get_index_bytes()));
         Ok(table.map(|it| it as _))
     }
 
@@ -121,67 +135,120 @@ impl DeltaLoader {
         url: &str,
         previous: Option<(Arc<DeltaTable>, Vec<ObjectMeta>)>,
     ) -> Result<Arc<DeltaTable>> {
-        let (shared, url) = (self.shared.clone(), url.to_owned());
-        let replay = move || {
-            let (previous, files) = previous.unzip();
-            let start = previous.as_ref().map(|it| format_version(it.current.kernel.version()));
-            let engine = LogEngine::new(shared.storage.clone(), &url, start.zip(files));
+        let (shared, (previous, files)) = (self.shared.clone(), previous.unzip());
+        let start = previous.as_ref().map(|it| format_version(it.current.kernel.version()));
+        let replay = move |engine: &LogEngine| {
             let kernel = match &previous {
                 Some(it) => Snapshot::builder_from(it.current.kernel.clone())
                     .skip_new_checkpoints()
-                    .build(&engine),
-                None => Snapshot::builder_for(KERNEL_ROOT).build(&engine),
+                    .build(engine),
+                None => Snapshot::builder_for(KERNEL_ROOT).build(engine),
             };
             let kernel = kernel.map_err(|it| engine.convert_error(it))?;
             let (version, base) = (kernel.version(), previous.as_ref().map(|it| &*it.current));
-            let mut current = shared.replay_log(&engine, kernel, base)?;
-            let mut base_version = previous.map_or(version, |it| it.base_version);
+            let mut current = shared.replay_log(engine, kernel, base)?;
+            let mut base_version = previous.as_ref().map_or(version, |it| it.base_version);
             if version - base_version > MAX_COMMIT_COUNT {
-                let kernel = Snapshot::builder_for(KERNEL_ROOT).at_version(version).build(&engine);
+                let kernel = Snapshot::builder_for(KERNEL_ROOT).at_version(version).build(engine);
                 (current.kernel, base_version) =
                     (kernel.map_err(|it| engine.convert_error(it))?, version);
             }
+            let (url, shared) = (engine.get_table_url().to_owned(), shared.clone());
             Ok(Arc::new(DeltaTable { url, current: current.into(), base_version, shared }))
         };
-        run_decoder(self.shared.storage.get_runtime(), replay).await
+        self.shared.read_log(url, start.zip(files.map(Arc::new)), replay).await
     }
 }
 
 impl SharedState {
+    /// Runs `read` on a blocking thread. If it needs a permit that is not free, it runs again with one.
+    /// `listing` is as in [`LogEngine::new`].
+    async fn read_log<T: Send + 'static>(
+        &self,
+        url: &str,
+        listing: Option<(String, Arc<Vec<ObjectMeta>>)>,
+        read: impl Fn(&LogEngine) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<T> {
+        let (read, mut admission) =
+            (Arc::new(read), Admission::Small(0, self.replay_permits.clone()));
+        loop {
+            let engine = LogEngine::new(self.storage.clone(), url, listing.clone(), admission);
+            let read = Arc::clone(&read);
+            let run = move || Ok(Some(read(&engine)).filter(|_| !engine.is_refused()));
+            if let Some(outcome) = run_decoder(self.storage.get_runtime(), run).await? {
+                return outcome;
+            }
+            let permit = self.replay_permits.clone().acquire_owned().await;
+            admission =
+                Admission::Large { _permit: permit.expect("the semaphore is never closed") };
+        }
+    }
+
     fn replay_log(
         &self,
         engine: &LogEngine,
         kernel: SnapshotRef,
         previous: Option<&DeltaSnapshot>,
     ) -> Result<DeltaSnapshot> {
-        let max_bytes = self.storage.get_max_metadata_bytes().saturating_mul(INDEX_SIZE_FACTOR);
-        DeltaSnapshot::replay_log(engine, kernel, previous, max_bytes, self.damaged_files.clone())
+        DeltaSnapshot::replay_log(
+            engine,
+            kernel,
+            previous,
+            &self.chunks,
+            self.damaged_files.clone(),
+        )
     }
 }
 
 impl DeltaTable {
-    /// Runs `read` on a blocking thread. A log that lacks what it needs is the query's error.
-    async fn read_history<T: Send + 'static>(
-        self: &Arc<Self>,
+    /// A log that lacks what `version` needs is the query's error.
+    fn convert_history_error(
+        &self,
+        engine: &LogEngine,
         version: &TableVersion,
-        read: impl FnOnce(&Self, &LogEngine) -> std::result::Result<T, delta_kernel::Error>
-        + Send
-        + 'static,
-    ) -> Result<(T, LogEngine)> {
-        let (table, engine) =
-            (self.clone(), LogEngine::new(self.shared.storage.clone(), &self.url, None));
-        let read = move || {
-            read(&table, &engine).map_err(|it| engine.convert_error(it)).map(|it| (it, engine))
-        };
-        run_decoder(self.shared.storage.get_runtime(), read).await.map_err(|error| {
-            match error.kind {
-                ErrorKind::Corrupt => self.report_missing_version(
-                    version,
-                    error.message.rsplit(": ").next().unwrap_or_default(),
-                ),
-                _ => error,
+        error: impl Into<delta_kernel::Error>,
+    ) -> Error {
+        match engine.convert_error(error) {
+            Error { kind: ErrorKind::Corrupt, message } => self
+                .report_missing_version(version, message.rsplit(": ").next().unwrap_or_default()),
+            error => error,
+        }
+    }
+
+    /// Returns the earlier version `number`, which is what `version` selects.
+    async fn load_snapshot(
+        self: Arc<Self>,
+        version: TableVersion,
+        number: u64,
+    ) -> Result<Arc<DeltaSnapshot>> {
+        let (shared, url) = (self.shared.clone(), self.url.clone());
+        let table_id = self.current.kernel.table_configuration().metadata().id().to_owned();
+        let key = (url.clone(), table_id, number);
+        // A restore from a backup lets another commit take the same version.
+        let files = list_version(&shared.storage, &url, number).await?;
+        let lock = shared.version_locks.get_or_create(key.clone());
+        let _guard = lock.lock().await;
+        if let Some(snapshot) =
+            shared.snapshots.find_value(&key).filter(|it| files.contains(&it.anchor))
+        {
+            return Ok(snapshot);
+        }
+        let replay = move |engine: &LogEngine| {
+            let find_cached =
+                || self.shared.snapshots.peek_value(&key).filter(|it| files.contains(&it.anchor));
+            // The replay of a cancelled query may have ended meanwhile.
+            if let Some(snapshot) = find_cached() {
+                return Ok(snapshot);
             }
-        })
+            let kernel = Snapshot::builder_for(KERNEL_ROOT).at_version(number).build(engine);
+            let kernel = kernel.map_err(|it| self.convert_history_error(engine, &version, it))?;
+            let snapshot = Arc::new(self.shared.replay_log(engine, kernel, None)?);
+            // This thread continues if its query is cancelled, so the next query finds the result.
+            let memory_bytes = snapshot.measure_memory(Some(&self.current));
+            self.shared.snapshots.insert_value(key.clone(), snapshot.clone(), memory_bytes);
+            Ok(snapshot)
+        };
+        shared.read_log(&url, None, replay).await
     }
 
     fn report_missing_version(&self, version: &TableVersion, cause: &str) -> Error {
@@ -207,6 +274,10 @@ impl TableSource for DeltaTable {
         self.current.get_schema().clone()
     }
 
+    fn get_index_bytes(&self) -> usize {
+        self.current.measure_memory(None)
+    }
+
     fn get_state_digest(&self) -> u128 {
         self.current.digest
     }
@@ -220,12 +291,8 @@ impl TableSource for DeltaTable {
     }
 
     async fn list_earlier_columns(self: Arc<Self>) -> Result<Vec<ColumnIds>> {
-        let storage = self.shared.storage.clone();
-        let engine = LogEngine::new(storage.clone(), &self.url, None);
-        run_decoder(storage.get_runtime(), move || {
-            list_column_history(&engine, &self.current.kernel)
-        })
-        .await
+        let kernel = self.current.kernel.clone();
+        self.shared.read_log(&self.url, None, move |it| list_column_history(it, &kernel)).await
     }
 
     async fn load_version(
@@ -238,16 +305,13 @@ impl TableSource for DeltaTable {
             TableVersion::Snapshot(number) => u64::try_from(number).ok(),
             TableVersion::Named(ref name) => name.trim().parse().ok(),
             TableVersion::AsOf { micros } => {
-                let find_commit = move |table: &Self, engine: &LogEngine| {
+                let (table, version) = (self.clone(), version.clone());
+                let find_commit = move |engine: &LogEngine| {
                     let (snapshot, millis) = (&table.current.kernel, micros.div_euclid(1000));
-                    Ok(latest_version_as_of(
-                        snapshot,
-                        engine,
-                        millis,
-                        HistoryCommitType::Recreatable,
-                    )?)
+                    latest_version_as_of(snapshot, engine, millis, HistoryCommitType::Recreatable)
+                        .map_err(|it| table.convert_history_error(engine, &version, it))
                 };
-                Some(self.read_history(version, find_commit).await?.0.version)
+                Some(self.shared.read_log(&self.url, None, find_commit).await?.version)
             }
         };
         let number = (number.filter(|it| *it <= latest)).ok_or_else(|| {
@@ -256,21 +320,6 @@ impl TableSource for DeltaTable {
         if number == latest {
             return Ok(Some(self.pin_current()));
         }
-        let load = async {
-            let build = move |_: &Self, engine: &LogEngine| {
-                Snapshot::builder_for(KERNEL_ROOT).at_version(number).build(engine)
-            };
-            let ((kernel, engine), shared) =
-                (self.read_history(version, build).await?, self.shared.clone());
-            let replay = move || shared.replay_log(&engine, kernel, None).map(Arc::new);
-            run_decoder(self.shared.storage.get_runtime(), replay).await
-        };
-        let table_id = self.current.kernel.table_configuration().metadata().id().to_owned();
-        let key = (self.url.clone(), table_id, number);
-        // A restore from a backup lets another commit take the same version.
-        let files = list_version(&self.shared.storage, &self.url, number).await?;
-        self.shared.snapshots.remove_if(&key, |snapshot| !files.contains(&snapshot.anchor));
-        let load = Box::pin(load);
-        Ok(Some(self.shared.snapshots.get_or_insert_async(&key, load).await?))
+        Ok(Some(self.load_snapshot(version.clone(), number).await?))
     }
 }

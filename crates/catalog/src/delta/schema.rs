@@ -1,7 +1,11 @@
 //! Converts the protocol and the metadata of a snapshot.
 
+use std::hash::Hash;
+use std::mem::discriminant;
+
 use delta_kernel::Snapshot;
 use shoal_core::{Error, ErrorKind, Result};
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::create_unsupported_error;
 use crate::declared_schema::DeclaredSchema;
@@ -35,19 +39,19 @@ pub(super) fn check_features(url: &str, snapshot: &Snapshot) -> Result<()> {
     }
 }
 
-/// Returns whether [`convert_schema`] has the same result for both.
-pub(super) fn has_same_schema(left: &Snapshot, right: &Snapshot) -> bool {
-    let [left, right] = [left, right].map(|snapshot| {
-        let configuration = snapshot.table_configuration();
-        let metadata = configuration.metadata();
-        (
-            metadata.id(),
-            metadata.schema_string(),
-            metadata.partition_columns(),
-            configuration.column_mapping_mode(),
-        )
-    });
-    left == right
+/// Returns a digest of the table and of all that [`convert_schema`] depends on.
+pub(super) fn compute_schema_digest(url: &str, snapshot: &Snapshot) -> u128 {
+    let (configuration, mut hasher) = (snapshot.table_configuration(), Xxh3Default::new());
+    let (metadata, mode) = (configuration.metadata(), configuration.column_mapping_mode());
+    (
+        url,
+        metadata.id(),
+        metadata.schema_string(),
+        metadata.partition_columns(),
+        discriminant(&mode),
+    )
+        .hash(&mut hasher);
+    hasher.digest128()
 }
 
 pub(super) fn convert_schema(url: &str, snapshot: &Snapshot) -> Result<DeclaredSchema> {

@@ -14,13 +14,13 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use super::actions::ActionDecoder;
 use super::engine::LogEngine;
-use super::index::{FileIndex, IndexedFile};
+use super::index::{ChunkPool, FileIndex, IndexedFile};
 use super::log::{format_version, parse_version};
 use super::paths::resolve_path;
-use super::schema::{check_features, convert_schema, has_same_schema};
+use super::schema::{check_features, compute_schema_digest, convert_schema};
 use crate::declared_schema::DeclaredSchema;
 use crate::format::{FieldIds, TableFormat, derive_column_id, map_field_ids};
-use crate::memory::MemorySize;
+use crate::index_memory::IndexCharge;
 use crate::pruning::{Dimension, KeyRange, compile_filters};
 use crate::scan_plan::ScanPlan;
 use crate::statistics::StatisticsBuilder;
@@ -40,18 +40,19 @@ pub(super) struct DeltaSnapshot {
 }
 
 impl DeltaSnapshot {
-    /// Reads all live files of `kernel`, or only the commits since `previous`. It blocks, and fails if
-    /// new files take over `max_bytes` of memory.
+    /// Reads all live files of `kernel`, or only the commits since `previous`. It blocks.
     pub(super) fn replay_log(
         engine: &LogEngine,
         kernel: SnapshotRef,
         previous: Option<&Self>,
-        max_bytes: u64,
+        pool: &ChunkPool,
         damaged_files: Arc<DamagedFiles>,
     ) -> Result<Self> {
         let url = engine.get_table_url();
         check_features(url, &kernel)?;
-        let previous = previous.filter(|it| has_same_schema(&it.kernel, &kernel));
+        let schema_digest = compute_schema_digest(url, &kernel);
+        let previous =
+            previous.filter(|it| compute_schema_digest(url, &it.kernel) == schema_digest);
         let changes = previous
             .map(|it| kernel.clone().incremental_scan_builder(it.kernel.version()).build(engine));
         let changes = changes.transpose().map_err(|it| engine.convert_error(it))?.flatten();
@@ -61,16 +62,18 @@ impl DeltaSnapshot {
         };
         let table_id = kernel.table_configuration().metadata().id();
         let decoder = ActionDecoder { engine, declared: &declared, snapshot: &kernel, table_id };
-        let index = match previous.zip(changes) {
+        // It covers the decoded files until their chunks are charged.
+        let charge = pool.memory.create_charge(0);
+        let (base, added, removed) = match previous.zip(changes) {
             Some((previous, mut changes)) => {
                 let batches = changes.by_ref().map(|it| it.map_err(|it| engine.convert_error(it)));
-                let added = decode_batches(&decoder, batches, max_bytes)?;
+                let added = decode_batches(&decoder, batches, &charge)?;
                 let summary = changes.into_summary().map_err(|it| engine.convert_error(it))?;
                 // An action may add a live file again, with other statistics.
                 let keys = summary.removes.iter().chain(&summary.live_adds);
                 let keys = keys
                     .map(|it| (resolve_path(url, it.path()), it.dv_unique_id().map(str::to_owned)));
-                previous.index.apply_changes(added, &keys.collect())
+                (&previous.index, added, keys.collect())
             }
             None => {
                 let scan = kernel.clone().scan_builder().without_row_transforms().build();
@@ -79,10 +82,11 @@ impl DeltaSnapshot {
                     .map_err(|it| engine.convert_error(it))?;
                 let batches = batches
                     .map(|it| it.map(|it| it.scan_files).map_err(|it| engine.convert_error(it)));
-                FileIndex::default()
-                    .apply_changes(decode_batches(&decoder, batches, max_bytes)?, &Vec::new())
+                (&FileIndex::default(), decode_batches(&decoder, batches, &charge)?, Vec::new())
             }
         };
+        drop(charge);
+        let index = base.apply_changes((pool, schema_digest), added, &removed);
         let anchor = find_anchor(engine, kernel.version())?;
         let mut hasher = Xxh3Default::new();
         (url, table_id, anchor.location.as_ref(), &anchor.e_tag, anchor.last_modified)
@@ -96,6 +100,15 @@ impl DeltaSnapshot {
             damaged_files,
             statistics: OnceLock::new(),
         })
+    }
+
+    /// Returns its memory, without what it shares with `other`.
+    pub(super) fn measure_memory(&self, other: Option<&Self>) -> usize {
+        let index_bytes = other.map_or_else(
+            || self.index.get_memory_bytes(),
+            |it| self.index.measure_difference(&it.index),
+        );
+        index_bytes + self.kernel.estimated_owned_heap_size_bytes()
     }
 }
 
@@ -113,29 +126,18 @@ fn find_anchor(engine: &LogEngine, version: u64) -> Result<ObjectMeta> {
 fn decode_batches(
     decoder: &ActionDecoder,
     batches: impl Iterator<Item = Result<FilteredEngineData>>,
-    max_bytes: u64,
+    charge: &IndexCharge,
 ) -> Result<Vec<IndexedFile>> {
-    let (mut files, mut memory_bytes) = (Vec::new(), 0);
+    let mut files = Vec::new();
     for batch in batches {
         let batch = decoder.decode_files(batch?)?;
-        memory_bytes += batch.first().map_or(0, |it| it.bounds.get_memory_bytes());
-        memory_bytes += batch.iter().map(|it| it.file.get_memory_bytes()).sum::<usize>();
-        if memory_bytes as u64 > max_bytes {
-            let url = decoder.engine.get_table_url();
-            let message = format!(
-                "the file index of {url} exceeds the limit of {max_bytes} bytes; raise --memory-limit"
-            );
-            return Err(Error::new(ErrorKind::LimitExceeded, message));
-        }
+        let bounds_bytes = batch.first().map_or(0, |it| it.bounds.get_memory_bytes());
+        let file_bytes = batch.iter().map(|it| it.file.get_memory_bytes()).sum::<usize>();
+        // The chunks get a copy of the bounds.
+        charge.try_grow(decoder.engine.get_table_url(), 2 * bounds_bytes + file_bytes)?;
         files.extend(batch);
     }
     Ok(files)
-}
-
-impl MemorySize for DeltaSnapshot {
-    fn get_memory_bytes(&self) -> usize {
-        self.index.get_memory_bytes() + self.kernel.estimated_owned_heap_size_bytes()
-    }
 }
 
 #[async_trait]

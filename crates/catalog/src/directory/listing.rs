@@ -1,5 +1,6 @@
 //! Decides which objects of a directory are data files.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::try_join;
@@ -9,7 +10,7 @@ use object_store::{ListResult, ObjectMeta};
 use rustc_hash::FxHashSet;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_scan::find_uuid;
-use shoal_storage::{Storage, is_hidden_name};
+use shoal_storage::{ListRange, Storage, is_hidden_name};
 
 use super::ListedFile;
 use super::commit_markers::is_commit_marker;
@@ -18,9 +19,12 @@ use super::table_formats::{
     detect_format_by_directory, detect_format_by_file, detect_format_in_path,
 };
 use crate::create_unsupported_error;
+use crate::index_memory::{IndexCharge, IndexMemory};
 
 /// A directory with more data files is refused.
 const MAX_FILE_COUNT: usize = 1_000_000;
+/// What an object takes until its table is built, besides two copies of its path.
+const LISTED_OBJECT_BYTES: usize = 400;
 
 /// A lookup waits this long for a Spark job that has moved some of its files to make progress,
 /// plus the time to copy the largest one: an object store moves a file by copying it.
@@ -49,15 +53,18 @@ pub(super) struct Listing {
     pub commit_markers: Vec<ListedFile>,
     /// Whether there is any object, including the ignored ones.
     pub has_objects: bool,
+    /// Covers the files, and the building of their table.
+    pub charge: Arc<IndexCharge>,
 }
 
 /// `is_declared_parquet` is true if a metastore says that the files below `url` are Parquet.
 pub(super) async fn list_directory(
     storage: &Storage,
+    memory: &Arc<IndexMemory>,
     url: &str,
     is_declared_parquet: bool,
 ) -> Result<Listing> {
-    let list = || list_files(storage, url, is_declared_parquet);
+    let list = || list_files(storage, memory, url, is_declared_parquet);
     wait_for_jobs(url, list().await?, list).await
 }
 
@@ -104,13 +111,22 @@ fn select_stalled_files(
 /// Lists `url` once. Also returns the `ambiguous_files` of its pending jobs.
 async fn list_files(
     storage: &Storage,
+    memory: &Arc<IndexMemory>,
     url: &str,
     is_declared_parquet: bool,
 ) -> Result<(Listing, Vec<(String, u64)>)> {
     metrics::counter!("shoal_catalog_directory_listings_total").increment(1);
     let (_, directory) = storage.resolve(url)?;
     let (mut files, mut commit_markers) = (Vec::new(), Vec::new());
-    let (mut objects, numbered) = try_join!(storage.list(url), storage.list_numbered_files(url))?;
+    let charge = Arc::new(memory.create_charge(0));
+    let (page_charge, owned_url) = (Arc::clone(&charge), url.to_owned());
+    let check_page = move |page: &[ObjectMeta]| {
+        let sizes = page.iter().map(|it| LISTED_OBJECT_BYTES + 2 * it.location.as_ref().len());
+        page_charge.try_grow(&owned_url, sizes.sum())
+    };
+    let range = ListRange { check_page: Some(Arc::new(check_page)), ..ListRange::default() };
+    let (mut objects, numbered) =
+        try_join!(storage.list_range(url, range), storage.list_numbered_files(url))?;
     // Polars and DataFusion write `a.parquet` to a local disk as `a.parquet#1`, and then rename it.
     objects.extend(numbered.into_iter().filter(|it| !it.location.as_ref().contains(".parquet#")));
     objects.sort_by(|left, right| left.location.cmp(&right.location));
@@ -147,7 +163,7 @@ async fn list_files(
         let message = format!("{url} has {} files; the limit is {MAX_FILE_COUNT}", files.len());
         return Err(Error::new(ErrorKind::LimitExceeded, message));
     }
-    Ok((Listing { files, commit_markers, has_objects }, ambiguous_files))
+    Ok((Listing { files, commit_markers, has_objects, charge }, ambiguous_files))
 }
 
 /// Returns the path of `object` relative to `directory`, which may be the root of a bucket.

@@ -2,20 +2,23 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::Fields;
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_core::Result;
 use shoal_scan::{FileSummary, ScanContext, WeakMap, get_field_id};
 use shoal_storage::Storage;
-use tokio::runtime::Handle;
 
 use super::commit_markers::CommitReader;
 use super::listing::{has_data_children, list_directory};
 use super::table_formats::detect_enclosing_format;
 use super::{Directory, ListedFile};
 use crate::decode_budget::DecodeBudget;
-use crate::memory::{MemoryCache, create_cache};
+use crate::format::TableSource;
+use crate::iceberg::ManifestCache;
+use crate::index_memory::IndexMemory;
+use crate::memory::TableCache;
 use crate::shared_lookup::SharedLookup;
 use crate::{create_unsupported_error, run_decoder};
 
@@ -25,15 +28,15 @@ pub(super) const MARKER_MEMORY_DIVISOR: u64 = 8;
 
 pub(crate) struct DirectoryLoader {
     storage: Storage,
-    runtime: Handle,
     budget: DecodeBudget,
+    memory: Arc<IndexMemory>,
     /// Has no cache: `previous` keeps all that is needed of a footer.
     footers: ScanContext,
     commits: CommitReader,
     /// Whether each URL is `<warehouse>/<namespace>/<table>`.
     is_warehouse: bool,
     /// The latest listing of each directory, by URL.
-    previous: MemoryCache<String, Directory>,
+    previous: TableCache<String, Directory>,
     /// By URL. Concurrent listings of a large directory would each take its whole size in memory.
     lookups: WeakMap<String, SharedLookup<Option<Arc<Directory>>>>,
 }
@@ -41,8 +44,7 @@ pub(crate) struct DirectoryLoader {
 impl DirectoryLoader {
     pub(crate) fn new(
         storage: Storage,
-        runtime: Handle,
-        budget: DecodeBudget,
+        manifests: &ManifestCache,
         memory_bytes: u64,
         is_warehouse: bool,
     ) -> Result<Self> {
@@ -51,19 +53,20 @@ impl DirectoryLoader {
         let commits = CommitReader::new(storage.clone(), marker_bytes)?;
         Ok(Self {
             storage,
-            runtime,
-            budget,
+            budget: manifests.budget.clone(),
+            memory: manifests.index_memory.clone(),
             lookups: WeakMap::new(true),
             footers,
             commits,
             is_warehouse,
-            previous: create_cache(memory_bytes - marker_bytes)?,
+            previous: TableCache::new(memory_bytes - marker_bytes)?
+                .with_eviction(&manifests.index_memory),
         })
     }
 
     /// Returns what the latest lookup of `url` found. It may be stale.
     pub(crate) fn get_previous_directory(&self, url: &str) -> Option<Arc<Directory>> {
-        self.previous.get(url)
+        self.previous.find_value(&url.to_owned())
     }
 
     /// Returns whether `url` looks like a directory of Parquet files.
@@ -78,10 +81,12 @@ impl DirectoryLoader {
     }
 
     async fn update_directory(&self, key: String) -> Result<Option<Arc<Directory>>> {
-        let outcome = self.refresh_directory(&key, self.previous.get(&key)).await;
+        let outcome = self.refresh_directory(&key, self.previous.find_value(&key)).await;
         match &outcome {
-            Ok(Some(directory)) => self.previous.insert(key, directory.clone()),
-            _ => drop(self.previous.remove(&key)),
+            Ok(Some(directory)) => {
+                self.previous.insert_value(key, directory.clone(), directory.get_index_bytes())
+            }
+            _ => self.previous.remove_value(&key),
         }
         outcome
     }
@@ -91,7 +96,8 @@ impl DirectoryLoader {
         url: &str,
         previous: Option<Arc<Directory>>,
     ) -> Result<Option<Arc<Directory>>> {
-        let listing = list_directory(&self.storage, url, false).await?;
+        let listing = list_directory(&self.storage, &self.memory, url, false).await?;
+        let charge = Arc::clone(&listing.charge);
         let listed = self.commits.select_committed_files(listing).await?;
         if listed.is_empty() {
             return Ok(None);
@@ -116,9 +122,29 @@ impl DirectoryLoader {
             }
         };
         let files = stream::iter(listed).map(summarize_file).buffered(MAX_CONCURRENT_FOOTER_READS);
-        let (files, url) = (files.try_collect().await?, url.to_owned());
-        run_decoder(&self.runtime, move || Directory::new(&url, files).map(Arc::new).map(Some))
-            .await
+        // Each footer has a copy of the schema, which may be far larger than the rest of its summary.
+        let (mut schemas, mut schema_bytes) = (FxHashSet::<Fields>::default(), 0);
+        let mut last_schema = Fields::empty();
+        let mut share_schema = |(file, mut summary): (ListedFile, FileSummary)| {
+            if summary.fields != last_schema {
+                if !schemas.contains(&summary.fields) {
+                    let size_bytes = summary.fields.size();
+                    charge.try_grow(url, size_bytes)?;
+                    schema_bytes += size_bytes;
+                    schemas.insert(summary.fields.clone());
+                }
+                last_schema = schemas.get(&summary.fields).expect("it has been inserted").clone();
+            }
+            summary.fields = last_schema.clone();
+            Ok((file, summary))
+        };
+        let files = files.map(|file| file.and_then(&mut share_schema)).try_collect().await?;
+        let (url, memory) = (url.to_owned(), self.memory.clone());
+        run_decoder(self.storage.get_runtime(), move || {
+            let _charge = charge;
+            Directory::new(&url, files, schema_bytes, &memory).map(Arc::new).map(Some)
+        })
+        .await
     }
 
     /// Fails if the namespace or the warehouse of the table at `url` is itself a table.

@@ -5,6 +5,7 @@
 
 use std::io::ErrorKind as IoErrorKind;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -18,11 +19,16 @@ use super::listing::{ListingDepth, list_directory};
 use super::loader::{MARKER_MEMORY_DIVISOR, MAX_CONCURRENT_FOOTER_READS};
 use super::{ListedFile, assign_group_ids};
 use crate::decode_budget::DecodeBudget;
+use crate::iceberg::ManifestCache;
+use crate::index_memory::IndexMemory;
 use crate::shared_lookup::SharedLookup;
 use crate::{create_unsupported_error, run_decoder};
 
 /// Estimates the memory of an entry of [`LocationLoader::row_counts`].
 const ROW_COUNT_ENTRY_BYTES: u64 = 128;
+
+/// What a Spark job writes last.
+const SUCCESS_MARKERS: [&str; 2] = ["_SUCCESS", "._SUCCESS.crc"];
 
 /// The data files of one listing, in order of their paths.
 pub(crate) type LocationFiles = Arc<[ListedFile]>;
@@ -30,6 +36,7 @@ pub(crate) type LocationFiles = Arc<[ListedFile]>;
 pub(crate) struct LocationLoader {
     pub storage: Storage,
     budget: DecodeBudget,
+    memory: Arc<IndexMemory>,
     /// Has no cache: `row_counts` keeps all that is needed of a footer.
     footers: ScanContext,
     commits: CommitReader,
@@ -40,7 +47,11 @@ pub(crate) struct LocationLoader {
 }
 
 impl LocationLoader {
-    pub(crate) fn new(storage: Storage, budget: DecodeBudget, memory_bytes: u64) -> Result<Self> {
+    pub(crate) fn new(
+        storage: Storage,
+        manifests: &ManifestCache,
+        memory_bytes: u64,
+    ) -> Result<Self> {
         let marker_bytes = memory_bytes / MARKER_MEMORY_DIVISOR;
         Ok(Self {
             footers: ScanContext::new(storage.clone(), 0),
@@ -50,7 +61,8 @@ impl LocationLoader {
             ),
             lookups: WeakMap::new(true),
             storage,
-            budget,
+            budget: manifests.budget.clone(),
+            memory: manifests.index_memory.clone(),
         })
     }
 
@@ -62,7 +74,7 @@ impl LocationLoader {
 
     async fn list_committed_files(&self, url: &str, depth: ListingDepth) -> Result<LocationFiles> {
         let inode = self.find_inode(url).await?;
-        let mut listing = list_directory(&self.storage, url, true).await?;
+        let mut listing = list_directory(&self.storage, &self.memory, url, true).await?;
         let is_moved = self.find_inode(url).await? != inode;
         if !listing.has_objects {
             self.storage.report_absent_directory(url);
@@ -115,6 +127,23 @@ impl LocationLoader {
             }
         };
         run_decoder(self.storage.get_runtime(), read_inode).await
+    }
+
+    /// Returns whether `url`, a partition in `table_url` on a local disk, was already absent when a Spark job
+    /// last committed to the table. That is all that an `INSERT OVERWRITE` without rows leaves of it.
+    pub(crate) async fn is_absent_since_commit(&self, url: &str, table_url: &str) -> Result<bool> {
+        let paths = [url, table_url].map(|it| self.storage.find_local_path(it));
+        let [Some(path), Some(table_path)] = paths else { return Ok(false) };
+        let is_absent = move || {
+            let read_time = |path: &Path| std::fs::metadata(path).and_then(|it| it.modified()).ok();
+            let committed_at = SUCCESS_MARKERS.map(|it| read_time(&table_path.join(it)));
+            let parent = path.ancestors().find(|it| it.symlink_metadata().is_ok())?;
+            // An empty directory may be the mount point of a disk that this node lacks.
+            parent.read_dir().ok()?.next()?.ok()?;
+            let is_inside = parent != path && parent.starts_with(&table_path);
+            Some(is_inside && read_time(parent)? < committed_at.into_iter().max()??)
+        };
+        run_decoder(self.storage.get_runtime(), move || Ok(is_absent() == Some(true))).await
     }
 
     /// Returns the file at `url`, if there is one. An empty object is the marker of a directory.

@@ -42,7 +42,7 @@ use crate::decode_budget::DecodeBudget;
 use crate::file_groups::{assign_groups, weigh_file};
 use crate::format::{TableFormat, TableSource};
 use crate::iceberg::PartitionField;
-use crate::memory::MemorySize;
+use crate::index_memory::{IndexCharge, IndexMemory};
 use crate::pruning::{BoundsIndex, BoundsIndexBuilder, Dimension, compile_filters};
 use crate::scan_plan::ScanPlan;
 use crate::splits::compute_split_offsets;
@@ -127,10 +127,17 @@ pub(crate) struct Directory {
     /// The fields whose letter case differs between files.
     name_mapping: Vec<MappedField>,
     conflicts: Vec<FieldConflict>,
+    charge: IndexCharge,
 }
 
 impl Directory {
-    fn new(url: &str, files: Vec<(ListedFile, FileSummary)>) -> Result<Self> {
+    /// `schema_bytes` is the size of the distinct schemas of `files`.
+    fn new(
+        url: &str,
+        files: Vec<(ListedFile, FileSummary)>,
+        schema_bytes: usize,
+        memory: &Arc<IndexMemory>,
+    ) -> Result<Self> {
         let group_ids =
             assign_group_ids(&Vec::from_iter(files.iter().map(|it| (&it.0, it.1.row_count))));
         let create_file = |((listed, summary), group_id): ((ListedFile, _), _)| DataFile {
@@ -166,12 +173,20 @@ impl Directory {
         conflicts.extend(find_unit_conflicts(&files, &schema));
         let mut hasher = Xxh3Default::new();
         files.iter().for_each(|file| file.listed.hash(&mut hasher));
+        // Twice the URL's length also covers the entity tag and the text of the partition values.
+        let text_bytes: usize =
+            files.iter().map(|it| 2 * it.listed.url.len() + it.summary.created_by.len()).sum();
+        let file_bytes = size_of::<DataFile>() + partitions.len() * size_of::<Constant>();
+        let bounds = bounds.build();
+        let merged_bytes = schema.fields().size() + bounds.get_memory_bytes();
         Ok(Self {
+            charge: memory
+                .create_charge(text_bytes + files.len() * file_bytes + schema_bytes + merged_bytes),
             schema,
             digest: hasher.digest128(),
             files,
             partitions,
-            bounds: bounds.build(),
+            bounds,
             bucket_dimensions,
             name_mapping: select_aliased_fields(name_mapping),
             conflicts,
@@ -197,6 +212,10 @@ impl TableSource for Directory {
 
     fn get_current_schema(&self) -> SchemaRef {
         self.schema.clone()
+    }
+
+    fn get_index_bytes(&self) -> usize {
+        self.charge.get_size_bytes()
     }
 
     fn get_state_digest(&self) -> u128 {
@@ -270,13 +289,4 @@ fn assign_group_ids(files: &[(&ListedFile, u64)]) -> Vec<Option<NonZeroU64>> {
         Vec::from_iter(assign_groups(&run[0].0.url, 0, &run[0].0.url, &weights))
     };
     runs.flat_map(group_run).collect()
-}
-
-impl MemorySize for Directory {
-    fn get_memory_bytes(&self) -> usize {
-        // Twice the URL's length also covers the entity tag and the text of the partition values.
-        let url_bytes: usize = self.files.iter().map(|file| 2 * file.listed.url.len()).sum();
-        let file_bytes = size_of::<DataFile>() + self.partitions.len() * size_of::<Constant>();
-        url_bytes + self.files.len() * file_bytes + self.bounds.get_memory_bytes()
-    }
 }

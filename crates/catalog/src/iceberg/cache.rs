@@ -9,6 +9,7 @@ use shoal_core::{Error, ErrorKind, Result, TableVersion};
 use shoal_scan::DamagedFiles;
 use shoal_storage::{Storage, is_valid_url};
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio::sync::mpsc::Sender;
 
 use super::avro::DecodeResult;
@@ -16,6 +17,7 @@ use super::schema_log::SchemaIds;
 use super::snapshot_log::EarlierVersion;
 use super::{Manifest, ManifestFile, ManifestList, NewFile, Snapshot, TableMetadata};
 use crate::decode_budget::DecodeBudget;
+use crate::index_memory::IndexMemory;
 use crate::memory::{MemoryCache, create_cache};
 use crate::{create_corrupt_error, create_unsupported_error};
 
@@ -27,6 +29,13 @@ const EARLIER_VERSIONS_MEMORY_BYTES: u64 = 4 << 20;
 const SCHEMA_IDS_MEMORY_BYTES: u64 = 4 << 20;
 
 const MAX_FAILURE_COUNT: usize = 64;
+/// File indexes may take this many times the size limit of one metadata file.
+const INDEX_MEMORY_FACTOR: u64 = 5;
+/// A node replays one Delta log for this much of that size limit, since each may hold files of that size.
+const FILE_LIMIT_BYTES_PER_REPLAY: u64 = 200 << 20;
+const MAX_REPLAY_COUNT: u64 = 16;
+/// The load of a manifest of this size continues without its query.
+const MIN_DETACHED_MANIFEST_BYTES: u64 = 256 << 10;
 
 /// A table's ID, a manifest list's URL and the snapshot's ID.
 pub(crate) type ListKey = (u64, String, i64);
@@ -39,6 +48,9 @@ pub(crate) struct ManifestCache {
     pub damaged_files: Arc<DamagedFiles>,
     /// The limit of the metadata of this clone's tables. It adds up to that of the cache.
     pub memory_bytes: u64,
+    pub index_memory: Arc<IndexMemory>,
+    /// One for each load of a Delta table that reads much of its log.
+    pub replay_permits: Arc<Semaphore>,
     /// All passed their check.
     pub(super) lists: Arc<MemoryCache<ListKey, ManifestList>>,
     /// The keys include [`ManifestList::date_columns_hash`].
@@ -57,7 +69,12 @@ impl ManifestCache {
         let list_bytes = memory_bytes / MANIFEST_LIST_MEMORY_DIVISOR;
         let (lists, manifests) =
             (create_cache(list_bytes)?, create_cache(memory_bytes - list_bytes)?);
+        let max_file_bytes = storage.get_max_metadata_bytes();
         Ok(Self {
+            index_memory: IndexMemory::new(max_file_bytes.saturating_mul(INDEX_MEMORY_FACTOR)),
+            replay_permits: Arc::new(Semaphore::new(
+                (max_file_bytes / FILE_LIMIT_BYTES_PER_REPLAY).clamp(1, MAX_REPLAY_COUNT) as usize,
+            )),
             storage,
             budget: DecodeBudget::new(runtime, memory_bytes),
             damaged_files: Arc::default(),
@@ -182,16 +199,24 @@ impl ManifestCache {
         if let Some(manifest) = self.manifests.get(&key) {
             return Ok(manifest);
         }
-        let load = async {
-            metrics::counter!("shoal_catalog_manifest_loads_total").increment(1);
-            let (owned_metadata, owned_file) = (metadata.clone(), file.clone());
-            let types = list.column_types.clone();
-            let decode =
-                move |bytes: &[u8]| Manifest::decode(bytes, &owned_file, &owned_metadata, &types);
-            self.load_file(metadata, &file.url, file.size, decode).await
-        };
+        let (cache, metadata, types) = (self.clone(), metadata.clone(), list.column_types.clone());
+        let is_large = file.size >= MIN_DETACHED_MANIFEST_BYTES;
         // Boxed, so that the future of a cache hit stays small.
-        let manifest = Box::pin(self.manifests.get_or_insert_async(&key, load)).await;
+        let load = Box::pin(async move {
+            let load = async {
+                metrics::counter!("shoal_catalog_manifest_loads_total").increment(1);
+                let (owned_metadata, file) = (metadata.clone(), key.0.clone());
+                let decode =
+                    move |bytes: &[u8]| Manifest::decode(bytes, &file, &owned_metadata, &types);
+                cache.load_file(&metadata, &key.0.url, key.0.size, decode).await
+            };
+            cache.manifests.get_or_insert_async(&key, load).await
+        });
+        // Otherwise one that takes longer than its queries' timeout would never load.
+        let manifest = match is_large {
+            true => crate::run_detached(self.storage.get_runtime(), load).await,
+            false => load.await,
+        };
         if manifest.as_ref().is_err_and(may_be_damage) {
             // The list may be what is damaged.
             self.lists.retain(|_, cached| !std::ptr::eq(&**cached, list));

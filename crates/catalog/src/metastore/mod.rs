@@ -162,12 +162,12 @@ impl MetastoreBackend {
         peers: Arc<PeerLookups>,
         directory_bytes: u64,
     ) -> Result<Self> {
-        let observations = TableCache::new(manifests.memory_bytes)?;
-        let (runtime, budget) = (storage.get_runtime().clone(), manifests.budget.clone());
+        let observations =
+            TableCache::new(manifests.memory_bytes)?.with_eviction(&manifests.index_memory);
         let locations =
-            LocationLoader::new(storage.clone(), budget.clone(), directory_bytes / 2)?.into();
+            LocationLoader::new(storage.clone(), manifests, directory_bytes / 2)?.into();
         let directories =
-            DirectoryLoader::new(storage.clone(), runtime, budget, directory_bytes / 2, false)?;
+            DirectoryLoader::new(storage.clone(), manifests, directory_bytes / 2, false)?;
         let delta_tables = DeltaLoader::new(storage.clone(), manifests)?;
         Ok(Self {
             catalog,
@@ -258,10 +258,12 @@ impl MetastoreBackend {
             Ok(version.map(|it| it.reuse_state(lookups.get_previous_value().flatten())))
         };
         let version = lookups.run_lookup(look_up).await?;
-        if let Some(Version { state: TableState::Iceberg(metadata), .. }) = &version {
-            let key = (namespace.to_owned(), name.to_owned());
-            self.observations.set_memory_bytes(&key, metadata.get_memory_bytes());
-        }
+        let memory_bytes = match version.as_ref().map(|it| &it.state) {
+            Some(TableState::Iceberg(metadata)) => metadata.get_memory_bytes(),
+            Some(TableState::Other(source)) => source.get_index_bytes(),
+            _ => 0,
+        };
+        self.observations.set_memory_bytes(&(namespace.to_owned(), name.to_owned()), memory_bytes);
         Ok(version)
     }
 

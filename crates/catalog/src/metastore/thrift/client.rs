@@ -25,6 +25,8 @@ const MAX_CONNECTION_COUNT: usize = 4;
 /// Load balancers drop idle connections without notice.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(30);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// It ends a call before its retry, which then has a connection and goes to the next replica.
+const SOCKET_TIMEOUT: Duration = REQUEST_TIMEOUT.saturating_sub(Duration::from_millis(500));
 
 /// An exception that a method declares.
 pub(super) struct Exception {
@@ -148,8 +150,8 @@ fn connect_socket(address: &str) -> std::io::Result<TcpStream> {
     }
     let stream = outcome?;
     stream.set_nodelay(true)?;
-    stream.set_read_timeout(Some(REQUEST_TIMEOUT))?;
-    stream.set_write_timeout(Some(REQUEST_TIMEOUT))?;
+    stream.set_read_timeout(Some(SOCKET_TIMEOUT))?;
+    stream.set_write_timeout(Some(SOCKET_TIMEOUT))?;
     Ok(stream)
 }
 
