@@ -207,7 +207,11 @@ class ExpressionGenerator:
             if kind == "subquery" and self._generate_subquery:
                 return self._generate_subquery(type_)
             if kind == "function":
-                template = self._chooser.choose([*self.functions[type_], *self.generic_functions])
+                templates = [*self.functions[type_], *self.generic_functions]
+                # PostgreSQL does not match a subquery's expression with a computed grouping key.
+                if not all(column.is_column for column in self._scope):
+                    templates = [it for it in templates if "FROM (SELECT" not in it]
+                template = self._chooser.choose(templates)
                 return self._fill_template(template, type_, depth - 1)
             return (self.generate_column if kind == "column" else self.generate_literal)(type_)
 

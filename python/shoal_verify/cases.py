@@ -19,7 +19,7 @@ Connection = psycopg.Connection[Any]
 class Case:
     """`check` runs the SQL that it is given: `sql`, or a statement that returns its saved result.
 
-    `settings` holds the `SET` statements that precede the query.
+    `settings` holds the statements that prepare the query's session.
     """
 
     name: str

@@ -45,6 +45,8 @@ ICEBERG_TYPES = {
 STRING_LITERAL = re.compile(r"(?:\b(DATE|TIMESTAMP|TIMESTAMPTZ|INTERVAL) )?'([^']*)'")
 # One in this many queries is sent with parameters in place of its string literals.
 PARAMETER_PERIOD = 4
+# One in this many reads temporary views in place of the catalog's.
+TEMPORARY_VIEW_PERIOD = 3
 
 
 def extract_parameters(sql: str) -> tuple[str, list[str]]:
@@ -160,7 +162,12 @@ class Generator:
                 connection, sql, expected, is_ordered=query.is_ordered, parameters=parameters
             )
 
-        return Case(name, query.sql, (f"SET search_path = {NAMESPACE}", time_zone), check)
+        settings = [f"SET search_path = {NAMESPACE}", time_zone]
+        if zlib.crc32(query.sql.encode()) % TEMPORARY_VIEW_PERIOD == 0:
+            words = set(re.findall(r"\w+", query.sql))
+            views = (view for view in self._views if view.name in words)
+            settings += (f"CREATE TEMPORARY VIEW {view.name} AS {view.sql}" for view in views)
+        return Case(name, query.sql, tuple(settings), check)
 
     def list_cases(self, indexes: range) -> list[Case]:
         """Return a case for each index that PostgreSQL answers, with that index as its name."""
