@@ -13,6 +13,4 @@ grants of its last four locations. Whether files are external is recorded for ea
 
 If the credentials that arrive are for other directories than the pinned metadata file's, the table is looked up again.
 
-**Cost.** A table whose metadata file is outside its location takes two lookups for each query. Another node that first needs the old table's credentials after the swap cannot get them,
-because a catalog vends by name and credentials never travel between nodes. Its tasks move to other nodes, so the query fails only if four such nodes try one task, or if the nodes with
-credentials are lost. `test_query_is_taken_over_after_another_table_takes_its_tables_name` is expected to fail.
+**Cost.** A table whose metadata file is outside its location takes two lookups for each query. A node that first needs the old table's credentials after the swap [searches for its new name](vended-credentials-needless-errors.md).

@@ -253,6 +253,7 @@ impl Node {
             forwarder.clone(),
             control.clone(),
             slow_write,
+            options.catalog_names.clone(),
         ));
         store_access.install_mount_verifier();
         let limiter =

@@ -134,6 +134,12 @@ impl ScanContext {
         (split.file_size < SMALL_FILE_BYTES).then(|| self.small_files.get_or_create(key))
     }
 
+    /// Prepares for reading `split` and the other files of its table.
+    pub(crate) async fn authorize_scan(&self, spec: &crate::ScanSpec, split: &Split) -> Result<()> {
+        let identity = spec.table_identity.as_deref();
+        self.storage.authorize_scan(&spec.table_name, identity, &split.url).await
+    }
+
     pub(crate) fn get_storage(&self, split: &Split) -> Result<Storage> {
         if split.is_retired && !split.has_unique_name() {
             return Err(shoal_core::Error::internal(format!("{} is no longer cached", split.url)));

@@ -93,7 +93,7 @@ impl TableScanExec {
         let range = ColumnRange { column_index: 0, bounds, is_only_use: false };
         let (splits, mut indices, mut opened_count) = (self.get_splits(), Vec::new(), 0);
         while let Some(first) = splits.get(opened_count) {
-            context.storage.authorize_table(&self.get_spec().table_name, &first.url).await?;
+            context.authorize_scan(self.get_spec(), first).await?;
             let round =
                 &splits[opened_count..splits.len().min(opened_count + MAX_CONCURRENT_REQUESTS)];
             for (split, file) in round.iter().zip(open_files(context, round, 1).await?) {

@@ -380,7 +380,7 @@ impl Loader {
         let splits =
             &self.splits[first_index..self.splits.len().min(first_index + self.round_split_count)];
         if let Some(split) = splits.first() {
-            context.storage.authorize_table(&self.scan.spec.table_name, &split.url).await?;
+            context.authorize_scan(&self.scan.spec, split).await?;
         }
         let has_footer = |split| context.cache.has_footer(context.get_file_key(split));
         let files = if phase == Phase::Load || splits.iter().all(has_footer) {

@@ -27,6 +27,8 @@ pub const POSITION_FIELD_ID: i32 = 2147483645;
 pub struct ScanSpec {
     /// The qualified table name, for plans and error messages.
     pub table_name: String,
+    /// Finds the table's vended credentials after a rename: see [`shoal_storage::Storage::authorize_scan`].
+    pub table_identity: Option<String>,
     /// The projected table columns, in output order. It may have no fields.
     #[serde(with = "schema_encoding")]
     pub schema: SchemaRef,
@@ -79,6 +81,7 @@ impl ScanSpec {
     pub fn new(table_name: impl Into<String>, schema: SchemaRef) -> Self {
         Self {
             table_name: table_name.into(),
+            table_identity: None,
             schema,
             name_mapping: Vec::new(),
             is_matched_by_name: false,

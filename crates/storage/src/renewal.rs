@@ -60,7 +60,23 @@ impl<T: Clone + Send + Sync + 'static> RenewingSecret<T> {
     }
 
     /// Like [`Self::get_value`], but waits for a new secret if the current one `is_rejected`.
-    pub async fn replace_value_if(&self, is_rejected: impl FnOnce(&T) -> bool) -> Result<T> {
+    pub async fn replace_value_if(&self, is_rejected: impl Fn(&T) -> bool) -> Result<T> {
+        let mut has_joined = false;
+        match self.join_renewal(&is_rejected, &mut has_joined).await {
+            // The issuer may have stopped refusing between that request and this call.
+            Err(error) if has_joined && !error.kind.is_transient() => {
+                self.join_renewal(&is_rejected, &mut has_joined).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Sets `has_joined` if it uses a renewal that was already in flight.
+    async fn join_renewal(
+        &self,
+        is_rejected: &impl Fn(&T) -> bool,
+        has_joined: &mut bool,
+    ) -> Result<T> {
         let (renewal, fallback) = {
             let mut state = self.state.lock();
             let valid = (state.current.as_ref())
@@ -73,6 +89,7 @@ impl<T: Clone + Send + Sync + 'static> RenewingSecret<T> {
             {
                 return Ok(value.clone());
             }
+            *has_joined = state.renewal.is_some();
             let (renewal, started_at) =
                 state.renewal.get_or_insert_with(|| (self.start_renewal(), Instant::now())).clone();
             let wait = OVERDUE_RENEWAL_TIMEOUT.saturating_sub(started_at.elapsed());
@@ -143,6 +160,24 @@ mod tests {
             sleep(Duration::from_secs(1)).await;
         }
         assert_eq!(secret.get_value().await.unwrap_err().message, "throttled");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn caller_gets_no_refusal_of_a_request_that_preceded_it() {
+        let request_count = AtomicU32::new(0);
+        let secret = RenewingSecret::new(Handle::current(), move || {
+            let value = request_count.fetch_add(1, Ordering::Relaxed);
+            async move {
+                sleep(Duration::from_secs(3)).await;
+                let (renewal_delay, lifetime) = (Duration::from_secs(30), Duration::MAX);
+                (value > 0)
+                    .then_some(IssuedSecret { value, renewal_delay, lifetime })
+                    .ok_or_else(|| Error::new(ErrorKind::PermissionDenied, "refused"))
+            }
+        });
+        let get_later = || sleep(Duration::from_secs(1)).then(|()| secret.get_value());
+        let (first, second, third) = tokio::join!(secret.get_value(), get_later(), get_later());
+        assert_eq!((first.unwrap_err().message.as_str(), second, third), ("refused", Ok(1), Ok(1)));
     }
 
     #[tokio::test(start_paused = true)]

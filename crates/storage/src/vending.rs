@@ -12,7 +12,7 @@ use std::time::{Duration, Instant, SystemTime};
 use async_trait::async_trait;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use parking_lot::{Mutex, RwLock};
-use shoal_core::{ErrorKind, Result, split_namespace};
+use shoal_core::{ErrorKind, Result, qualify_namespace, split_namespace};
 
 use crate::client::get_endpoint;
 use crate::location::{Location, get_provider};
@@ -24,6 +24,9 @@ const MAX_RENEWAL_INTERVAL: Duration = Duration::from_secs(600);
 /// Limits the requests for a table whose credentials are rejected, or expire at once.
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
+/// How long the outcome of a search for a table's new name is used.
+const NAME_SEARCH_LIFETIME: Duration = Duration::from_secs(30);
+
 const MAX_USED_GRANT_COUNT: usize = 4;
 const MAX_EXTERNAL_DIRECTORY_COUNT: usize = 16_384;
 
@@ -32,11 +35,16 @@ const MAX_EXTERNAL_DIRECTORY_COUNT: usize = 16_384;
 pub trait CredentialVendor: Send + Sync {
     /// `table_name` is `<namespace>.<table>`.
     async fn vend_credentials(&self, table_name: &str) -> Result<VendedCredentials>;
+
+    /// Returns the current name of the table with a [`VendedCredentials::table_identity`], if it finds one.
+    async fn find_table_name(&self, identity: &str, former_name: &str) -> Option<String>;
 }
 
 /// The access to one table.
 #[derive(Default)]
 pub struct VendedCredentials {
+    /// The same under every name of the table. Tables with other locations differ in it.
+    pub table_identity: String,
     /// The URLs of the directories that belong to the table. Each ends with a slash.
     pub directories: Vec<String>,
     /// Prefixes of URLs, as short as a scheme. The longest that matches applies.
@@ -95,6 +103,8 @@ struct VendedTable {
     /// The last grant that [`Storage::authorize_table`] saw for each of the locations that tables of
     /// this name had, oldest first. A query may still read a table that was renamed or dropped.
     used_grants: Mutex<Vec<Arc<Grant>>>,
+    /// The current names of tables that had this one, by their identities.
+    new_names: Mutex<HashMap<String, Arc<RenewingSecret<Option<String>>>>>,
 }
 
 impl VendedTable {
@@ -129,6 +139,7 @@ impl VendedTable {
 
 /// One reply of the vendor, with its URLs in the form of [`normalize_url`].
 struct Grant {
+    table_identity: String,
     directories: Vec<String>,
     prefixes: Vec<(String, StoreAccess)>,
     requested_at: Instant,
@@ -146,12 +157,13 @@ impl Grant {
         table_name: String,
     ) -> Result<IssuedSecret<Arc<Self>>> {
         let requested_at = Instant::now();
-        let VendedCredentials { directories, prefixes, expires_at } =
+        let VendedCredentials { table_identity, directories, prefixes, expires_at } =
             vendor.vend_credentials(&table_name).await?;
         let lifetime = expires_at.map_or(Duration::MAX, |time| {
             time.duration_since(SystemTime::now()).unwrap_or_default().max(MIN_RENEWAL_INTERVAL)
         });
         let value = Arc::new(Self {
+            table_identity,
             directories: directories.iter().map(|url| normalize_url(url)).collect(),
             prefixes: prefixes.into_iter().map(|(url, it)| (normalize_url(&url), it)).collect(),
             requested_at,
@@ -252,6 +264,62 @@ impl Storage {
         Ok(table.find_used_grant(&key).is_some())
     }
 
+    /// Like [`Self::authorize_table`], for a table that may have been renamed since its query was planned. If
+    /// the name no longer has `identity`, it asks for the credentials under the table's new name.
+    pub async fn authorize_scan(
+        &self,
+        table_name: &str,
+        identity: Option<&str>,
+        file_url: &str,
+    ) -> Result<()> {
+        if self.authorize_table(table_name, file_url).await? {
+            return Ok(());
+        }
+        let Some((identity, table)) = identity.zip(self.get_vended_table(table_name)) else {
+            return Ok(());
+        };
+        let is_other = |grant: &Arc<Grant>| grant.table_identity != identity;
+        if is_other(&table.grant.get_value().await?)
+            && let Some(name) = self.find_new_name(&table, table_name, identity).await
+            && let Some(renamed) = self.get_vended_table(&name)
+            && let Ok(grant) = renamed.grant.replace_value_if(is_other).await
+            && !is_other(&grant)
+        {
+            table.record_grant(&grant);
+        }
+        Ok(())
+    }
+
+    /// `table` is that of `table_name`. All its tasks share one search.
+    async fn find_new_name(
+        &self,
+        table: &VendedTable,
+        table_name: &str,
+        identity: &str,
+    ) -> Option<String> {
+        let (catalog, former_name) = split_namespace(table_name);
+        let vendor = self.inner.vending.vendors.read().get(catalog.unwrap_or_default())?.clone();
+        let arguments = (vendor, identity.to_owned(), former_name.to_owned());
+        let find_name = move || {
+            let (vendor, identity, former_name) = arguments.clone();
+            async move {
+                let value = vendor.find_table_name(&identity, &former_name).await;
+                let (renewal_delay, lifetime) = (NAME_SEARCH_LIFETIME, NAME_SEARCH_LIFETIME);
+                Ok(IssuedSecret { value, renewal_delay, lifetime })
+            }
+        };
+        let search = {
+            let mut searches = table.new_names.lock();
+            if searches.len() > MAX_USED_GRANT_COUNT {
+                searches.retain(|it, _| it == identity);
+            }
+            let create_search =
+                || Arc::new(RenewingSecret::new(self.inner.runtime.clone(), find_name));
+            searches.entry(identity.to_owned()).or_insert_with(create_search).clone()
+        };
+        Some(qualify_namespace(catalog, &search.get_value().await.ok()??))
+    }
+
     fn get_vended_table(&self, table_name: &str) -> Option<Arc<VendedTable>> {
         let (catalog, local_name) = split_namespace(table_name);
         let vendor = self.inner.vending.vendors.read().get(catalog.unwrap_or_default())?.clone();
@@ -262,6 +330,7 @@ impl Storage {
             Arc::new(VendedTable {
                 grant: RenewingSecret::new(self.inner.runtime.clone(), request_grant),
                 used_grants: Mutex::default(),
+                new_names: Mutex::default(),
             })
         });
         Some(table.clone())

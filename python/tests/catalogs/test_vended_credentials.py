@@ -3,9 +3,11 @@
 import json
 import os
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from dataclasses import replace
+from functools import partial
 
 import psycopg
 import pyarrow as pa
@@ -15,7 +17,7 @@ from flask import after_this_request, request
 from catalogs.test_catalogs import Lake, create_command
 from support.catalog_servers import run_vending_rest
 from support.http_mocks import run_s3_proxy
-from support.local_nodes import run_query, submit_query
+from support.local_nodes import LocalNodes, is_ready, run_query, submit_query
 from support.nodes import TIMEOUT_SECONDS, get_metric, run_node, wait_until
 
 
@@ -141,11 +143,6 @@ def test_query_after_a_swap_ignores_the_credentials_of_a_table_with_imported_fil
     assert lake.list_ids("db.loads") == [2]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=(psycopg.errors.InsufficientPrivilege, psycopg.errors.UndefinedFile),
-    reason="PROM-23: a catalog vends by name",
-)
 def test_query_is_taken_over_after_another_table_takes_its_tables_name(
     binary_directory, minio, tmp_path
 ):
@@ -171,6 +168,29 @@ def test_query_is_taken_over_after_another_table_takes_its_tables_name(
             wait_until(lambda: get_metric(successor, "shoal_cluster_members") == 2)
         has_driver_ended.set()
         assert run_query(successor, f"SELECT * FROM query_result('{query_id}')") == [(1,)]
+
+
+def test_node_that_lacks_a_new_catalog_stays_ready(binary_directory, minio, tmp_path):
+    with (
+        run_vending_rest(minio, tmp_path) as server,
+        LocalNodes(binary_directory, tmp_path) as nodes,
+    ):
+        Lake(server, tmp_path, []).create_table("db", "loads", *range(12))
+        start_node = partial(
+            nodes.start_node, "--test-switch=tiny-tasks,no-caches", environment=server.environment
+        )
+        former_node = start_node()
+        nodes.config_path = tmp_path / "new.toml"
+        lines = [f"catalogs.extra.{key} = {json.dumps(it)}" for key, it in server.options.items()]
+        nodes.config_path.write_text("\n".join(lines))
+        node = start_node(f"--catalog=extra={server.url}")
+        nodes.wait_for_members()
+
+        # It examines its failed reads every second.
+        deadline = time.monotonic() + 3
+        while time.monotonic() < deadline:
+            assert run_query(node, "SELECT sum(id) FROM extra.db.loads") == [(66,)]
+            assert is_ready(former_node)
 
 
 def test_table_without_a_metadata_location_is_read(lake):

@@ -24,6 +24,7 @@ use xxhash_rust::xxh3::xxh3_128;
 pub(crate) use self::glue::GlueCatalog;
 use self::history::CatalogHistory;
 pub(crate) use self::rest::RestCatalog;
+pub(crate) use self::rest::format_table_identity;
 use self::retries::RetryPolicy;
 pub(crate) use self::sql::SqlCatalog;
 pub(crate) use self::thrift::ThriftCatalog;

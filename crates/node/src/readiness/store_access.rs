@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
-use shoal_core::{Error, ErrorKind, Result};
+use shoal_core::{CatalogNames, Error, ErrorKind, Result, split_namespace};
 use shoal_ledger::Ledger;
 use shoal_scheduler::Event;
 use shoal_storage::{FailedRead, PROBE_TIMEOUT, Storage};
@@ -30,6 +30,7 @@ pub(crate) struct StoreAccessChecker {
     forwarder: Arc<Forwarder>,
     control: ControlHandle,
     slow_write: Arc<Notify>,
+    catalogs: Arc<CatalogNames>,
     state: Mutex<State>,
 }
 
@@ -62,6 +63,7 @@ impl StoreAccessChecker {
         forwarder: Arc<Forwarder>,
         control: ControlHandle,
         slow_write: Arc<Notify>,
+        catalogs: Arc<CatalogNames>,
     ) -> Self {
         let state = State {
             failures: storage.watch_failures(),
@@ -71,7 +73,7 @@ impl StoreAccessChecker {
             fault: None,
         };
 
-        Self { storage, ledger, forwarder, control, slow_write, state: state.into() }
+        Self { storage, ledger, forwarder, control, slow_write, catalogs, state: state.into() }
     }
 
     /// Makes [`Storage::check_mount`] compare this node with its peers.
@@ -295,6 +297,11 @@ impl StoreAccessChecker {
     /// Returns this node's error for `read` if most peers fare better. They read first, so that an
     /// object that has just been created makes no difference.
     async fn find_local_error(&self, read: &FailedRead) -> Option<Error> {
+        // While a catalog is added node by node, those without it lack only its credentials.
+        let catalog = read.table_name.as_deref().and_then(|it| split_namespace(it).0);
+        if !self.catalogs.list_catalogs().any(|it| it == catalog) {
+            return None;
+        }
         let peer_outcomes = self.forwarder.probe_at_peers(read).await;
 
         if !has_majority_above(&peer_outcomes, 0) {

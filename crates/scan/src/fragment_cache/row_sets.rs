@@ -86,7 +86,7 @@ impl RowSetReader {
             return Ok(true);
         } else if context.cache.get_footer(context.get_file_key(split)).is_none() {
             let table_name = &self.scan.get_spec().table_name;
-            context.storage.authorize_table(table_name, &split.url).await?;
+            context.authorize_scan(self.scan.get_spec(), split).await?;
             let split = Split { table_name: Some(table_name.as_str().into()), ..split.clone() };
             Box::pin(open_file(context, &split, |_| ready(true))).await?;
         }

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use serde::Deserialize;
 use serde_json::Value;
 use shoal_storage::{Credentials, StoreAccess, VendedCredentials};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::client::ServerConfig;
 
@@ -36,6 +37,8 @@ pub(super) struct DelegatedTable {
 
 #[derive(Deserialize)]
 struct Locations {
+    #[serde(rename = "table-uuid", default)]
+    table_uuid: Option<String>,
     location: String,
     properties: Option<Properties>,
 }
@@ -46,11 +49,25 @@ struct PrefixCredentials {
     config: Properties,
 }
 
+impl DelegatedTable {
+    pub(super) fn get_identity(&self) -> String {
+        let uuid = self.metadata.table_uuid.as_deref().unwrap_or_default();
+        format_table_identity(xxh3_64(uuid.as_bytes()), &self.metadata.location)
+    }
+}
+
+/// Returns a [`VendedCredentials::table_identity`]. A table may copy another's UUID, but with its location
+/// too it gets the same credentials anyway.
+pub(crate) fn format_table_identity(uuid_hash: u64, location: &str) -> String {
+    format!("{uuid_hash:016x}{location}")
+}
+
 /// `properties` are the catalog's, which the table's override.
 pub(super) fn parse_credentials(
     table: DelegatedTable,
     mut properties: Properties,
 ) -> VendedCredentials {
+    let table_identity = table.get_identity();
     properties.extend(table.config.unwrap_or_default());
     let entries = table.storage_credentials.unwrap_or_default();
     let table_properties = table.metadata.properties.unwrap_or_default();
@@ -78,7 +95,7 @@ pub(super) fn parse_credentials(
             StoreAccess { credentials, s3_endpoint: get_property(ENDPOINT_KEY), s3_region };
         vended.prefixes.push((prefix, access));
     }
-    VendedCredentials { directories, ..vended }
+    VendedCredentials { table_identity, directories, ..vended }
 }
 
 /// Returns the storage properties of `/v1/config`. The node's own settings replace its `defaults`.

@@ -9,10 +9,10 @@ mod restrictions;
 use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
-use futures::{FutureExt, try_join};
+use futures::{FutureExt, StreamExt, stream, try_join};
 use reqwest::StatusCode;
 use reqwest::header::IF_NONE_MATCH;
 use serde::Deserialize;
@@ -21,10 +21,12 @@ use shoal_core::{ErrorKind, Result};
 use shoal_storage::{CredentialVendor, Storage, VendedCredentials};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use self::client::{RestClient, take_headers};
-use self::credentials::{merge_catalog_properties, parse_credentials};
+pub(crate) use self::credentials::format_table_identity;
+use self::credentials::{DelegatedTable, merge_catalog_properties, parse_credentials};
 use self::restrictions::{PLANNING_MODE_KEY, Restrictions};
 use super::http::{Response, collect_pages};
 use super::{Lookup, Metastore, PreviousLookup, RetryPolicy, create_service_error};
@@ -36,6 +38,11 @@ const LEVEL_SEPARATOR: &str = "\u{1f}";
 
 /// Bounds the listing of a server that invents a child for every namespace.
 const MAX_NAMESPACE_DEPTH: usize = 8;
+
+/// These bound the search for a renamed table, which finds nothing if that was dropped.
+const MAX_SEARCHED_TABLE_COUNT: usize = 512;
+const SEARCH_CONCURRENCY: usize = 4;
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A table's response is large if it exceeds the size limit divided by this. One query may look up
 /// dozens of tables at once, so a large response needs a permit for each such fraction of the limit.
@@ -349,6 +356,37 @@ impl CredentialVendor for RestCatalog {
             expires_at: Some(SystemTime::now()),
             ..VendedCredentials::default()
         })
+    }
+
+    /// The protocol has no lookup by UUID, so it loads the tables of the former namespace and then of others.
+    async fn find_table_name(&self, identity: &str, former_name: &str) -> Option<String> {
+        let search = async {
+            let mut namespaces = self.list_namespaces().await.ok()?;
+            namespaces.sort_by_key(|it| !former_name.starts_with(&format!("{it}.")));
+            let mut remaining_count = MAX_SEARCHED_TABLE_COUNT;
+            for namespace in &namespaces {
+                let mut names = self.list_names(namespace, "tables").await.unwrap_or_default();
+                // A swap usually adds a suffix to the name.
+                names.sort_by_key(|it| !format!("{namespace}.{it}").starts_with(former_name));
+                names.truncate(remaining_count);
+                remaining_count -= names.len();
+                let check_table = |name: String| async move {
+                    let policy = &self.client.default_policy;
+                    let response =
+                        self.load_table(policy, namespace, &name, OMIT_HISTORY, None).await;
+                    let table = response.ok()??.parse_body::<DelegatedTable>().ok()?;
+                    (table.get_identity() == identity).then(|| format!("{namespace}.{name}"))
+                };
+                let outcomes =
+                    stream::iter(names).map(check_table).buffer_unordered(SEARCH_CONCURRENCY);
+                let name = outcomes.filter_map(std::future::ready).next().await;
+                if name.is_some() || remaining_count == 0 {
+                    return name;
+                }
+            }
+            None
+        };
+        timeout(SEARCH_TIMEOUT, search).await.ok()?
     }
 }
 
