@@ -30,6 +30,7 @@ from trino.exceptions import TrinoQueryError
 from shoal_check.cluster import find_free_address
 from support.local_nodes import LocalNodes, connect_postgres, run_query
 from support.nodes import get_metric
+from support.policies import MEMBERS, ORDERS, check_policies, format_policy_users
 from support.spark import RunSql, normalize_rows, run_metastore, run_spark
 from support.trino_client import connect_trino, fetch_rows
 
@@ -371,6 +372,25 @@ def test_delta_table_is_read_through_its_log(hive):
     assert hive.run_query("SELECT * FROM db.changes FOR VERSION AS OF 1") == [(1,)]
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="other than Iceberg"):
         hive.execute("INSERT INTO db.changes VALUES (1)")
+
+
+def test_policies_hold_on_each_format(hive, binary_directory, tmp_path):
+    for name, rows in {"members": MEMBERS, "iceberg_orders": ORDERS}.items():
+        table = hive.iceberg.create_table(f"db.{name}", rows.schema)
+        table.append(rows)
+    directory = hive.register_table("delta_orders", {"spark.sql.sources.provider": "DELTA"})
+    write_deltalake(directory, ORDERS)
+    types = {"code": "string", "card": "string", "tenant": "bigint"}
+    columns = [ttypes.FieldSchema(*it) for it in types.items()]
+    pq.write_table(ORDERS, hive.register_table("hive_orders", {}, cols=columns) / "0.parquet")
+    versions = {"db.iceberg_orders": table.current_snapshot().snapshot_id}
+    versions |= {"db.delta_orders": 0, "db.hive_orders": None}
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        nodes.catalog_url = hive.url
+        nodes.config_path.write_text(format_policy_users(*versions))
+        node = nodes.start_node("--allow-writes")
+        for name, version in versions.items():
+            check_policies(node, name, version)
 
 
 def test_trino_view_follows_its_replacement(hive):

@@ -1,6 +1,7 @@
 """The CPU time of the portal's pages with tokens and row filters, against filters in their SQL.
 
 It is a benchmark, so pytest runs it only by name, and SHOAL_PORTAL_LAKE names a mixed lake.
+SHOAL_PORTAL_POLICY_FLAGS has further flags for the node with the filters.
 """
 
 import json
@@ -46,6 +47,12 @@ def run_query(session: requests.Session, node: dict, token: str, sql: str) -> tu
     return measure_process_cpu_seconds([node["pid"]]) - start_seconds, sorted(rows, key=str)
 
 
+def read_counter(session: requests.Session, node: dict, name: str) -> int:
+    headers = {"Authorization": f"Bearer {STATIC_TOKEN}"}
+    text = session.get(f"http://{node['http']}/metrics", headers=headers).text
+    return int(re.search(rf"^{name} (\d+)", text, re.MULTILINE)[1])
+
+
 def test_policies_cost_little_more_than_conditions(binary_directory, tmp_path, monkeypatch):
     monkeypatch.delenv("SHOAL_TEST_SWITCH")
     lake = os.environ["SHOAL_PORTAL_LAKE"]
@@ -60,10 +67,13 @@ def test_policies_cost_little_more_than_conditions(binary_directory, tmp_path, m
         LocalNodes(binary_directory, tmp_path / "plain", memory_limit="6GiB") as without_policy,
         requests.Session() as session,
     ):
-        for nodes in [with_policy, without_policy]:
+        policy_flags = os.environ.get("SHOAL_PORTAL_POLICY_FLAGS", "").split()
+        for nodes, flags in [(with_policy, policy_flags), (without_policy, [])]:
             nodes.catalog_url = WAREHOUSE_URL
             nodes.config_path.write_text(format_config(provider.issuer))
-            nodes.start_node(environment={**os.environ, **create_store_environment(store_url)})
+            nodes.start_node(
+                *flags, environment={**os.environ, **create_store_environment(store_url)}
+            )
         [policy_node], [plain_node] = with_policy.nodes, without_policy.nodes
         pids, ratios, panel_seconds = [policy_node["pid"], plain_node["pid"]], [], Counter()
         for index in range(ROUND_COUNT):
@@ -89,6 +99,10 @@ def test_policies_cost_little_more_than_conditions(binary_directory, tmp_path, m
             )
             ratios.append(policy_ms / plain_ms)
             print(f"{query_count} queries: {policy_ms:.2f} and {plain_ms:.2f} ms, {ratios[-1]:.3f}")
+        for name in ["shoal_scan_rows_total", "shoal_scan_fetched_bytes_total"]:
+            print(
+                name, *(f"{read_counter(session, it, name):,}" for it in [policy_node, plain_node])
+            )
     for name in sorted({name for name, _ in panel_seconds}):
         print(
             f"{name}: {panel_seconds[name, 'policy']:.2f} and {panel_seconds[name, 'plain']:.2f} s"
