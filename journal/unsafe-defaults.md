@@ -14,3 +14,5 @@ that cannot read the mark does not start with such a file. A new ledger has no m
 were deleted before its first node of this version.
 
 The key `tls_terminated_by_proxy` is outside `[tls]`, so that `[tls]` keeps one meaning: this node has a certificate.
+
+Since [H7](bugs/h7-unsafe-defaults.md), a file without the key is also refused beyond loopback and behind a declared proxy.

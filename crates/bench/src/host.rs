@@ -196,7 +196,7 @@ fn write_node_config(options: &RunOptions, node_help: &str) -> Result<Option<Nam
         let class_users =
             [Class::Dashboard, Class::Analyst].map(|class| class.get_user().to_owned());
         for user in class_users.into_iter().chain(list_analyst_users()) {
-            text += &format!("\n[users.{user}]\npassword = {secret}\n");
+            text += &format!("\n[users.{user}]\npassword = {secret}\ntables = [\"*\"]\n");
         }
     }
     if text.is_empty() {

@@ -7,6 +7,9 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD_NO_PAD;
 use shoal_core::Result;
 
+use crate::login_throttle::LoginThrottle;
+use crate::logins::{Credential, Login};
+use crate::oidc::OIDC_USER;
 use crate::users::{Users, report_failed_authentication};
 
 /// Names the user whom a request [impersonates](Users::select_user).
@@ -16,18 +19,22 @@ pub(crate) const IMPERSONATION_HEADER: &str = "shoal-user";
 const DEFAULT_USER: &str = "analyst";
 
 /// Returns the user whom `header` authenticates. Without users, any password is accepted.
-pub(crate) async fn authenticate_header(users: &Users, header: Option<&[u8]>) -> Result<String> {
+pub(crate) async fn authenticate_header(
+    users: &Users,
+    header: Option<&[u8]>,
+    throttle: &LoginThrottle,
+) -> Result<Login> {
     if header.is_none() && users.is_empty() {
-        return Ok(DEFAULT_USER.to_owned());
+        return Ok(Login::new(DEFAULT_USER, Credential::Anonymous));
     }
     let credentials = header.and_then(get_credentials).unwrap_or_default();
-    if let Some(user) = users.find_token_user(credentials) {
-        return Ok(user.to_owned());
+    if let Some(login) = users.verify_token(credentials) {
+        return Ok(login);
     }
     if let Some(provider) = users.get_provider()
         && let Some(login) = provider.verify_token(credentials).await
     {
-        return Ok(login.user);
+        return Ok(login);
     }
     let decoded = decode_base64(credentials).unwrap_or_default();
     let Some((user, password)) = decoded.split_once(':').filter(|(user, _)| !user.is_empty())
@@ -35,7 +42,22 @@ pub(crate) async fn authenticate_header(users: &Users, header: Option<&[u8]>) ->
         let message = "Authorization must hold Basic credentials or a valid bearer token";
         return Err(report_failed_authentication(message));
     };
-    Ok(users.verify_password(user, password).await?.user)
+    authenticate_password(users, user, password, throttle).await
+}
+
+/// Verifies a password in plaintext, of any protocol.
+pub(crate) async fn authenticate_password(
+    users: &Users,
+    name: &str,
+    password: &str,
+    throttle: &LoginThrottle,
+) -> Result<Login> {
+    let verification = users.verify_password(name, password);
+    // A token cannot be guessed, and all of the provider's users share this name.
+    if users.get_provider().is_some() && name == OIDC_USER {
+        return verification.await;
+    }
+    throttle.throttle_attempt(name, Some(password), verification).await
 }
 
 /// Returns what follows the scheme `Basic` or `Bearer`.
@@ -55,16 +77,17 @@ mod tests {
     use super::*;
     use crate::UserOptions;
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn fuzz_headers() {
         let (mut users, token) = (Users::default(), "0123456789abcdef");
         let options =
             UserOptions { password: Some("pw"), tokens: vec![token], ..UserOptions::default() };
         users.add_user("maria", options).unwrap();
         let corpus = [format!("Bearer {token}"), "Basic bWFyaWE6cHc=".to_owned()];
+        let throttle = LoginThrottle::new(Default::default(), [127, 0, 0, 1].into());
         for input in shoal_fuzz::generate_inputs(&corpus, 5000) {
-            if let Ok(user) = authenticate_header(&users, Some(&input)).await {
-                assert_eq!(user, "maria");
+            if let Ok(login) = authenticate_header(&users, Some(&input), &throttle).await {
+                assert_eq!(login.user, "maria");
                 assert!(
                     [token, "bWFyaWE6cHc"].iter().any(|secret| input.to_text().contains(secret))
                 );

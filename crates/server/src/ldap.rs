@@ -1,5 +1,6 @@
 //! Checks passwords and finds groups in an LDAP directory, over TLS.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,7 +11,7 @@ use reqwest::Url;
 use rustls_platform_verifier::BuilderVerifierExt;
 use sha2::{Digest, Sha256};
 use shoal_core::{Error, ErrorKind, Result};
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::time::timeout;
 use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
 use tokio_rustls::rustls::pki_types::CertificateDer;
@@ -19,13 +20,20 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::external_users::{ExternalOptions, ExternalUsers};
+use crate::password::compute_fingerprint;
 
 /// HTTP sends the password with every request, so a success is reused for this long.
 const LOGIN_LIFETIME: Duration = Duration::from_secs(60);
-const CACHED_LOGIN_COUNT: usize = 4096;
+/// For this long, the sessions of one user share any outcome of a lookup.
+const SHARED_OUTCOME_LIFETIME: Duration = Duration::from_secs(1);
+const CACHED_LOGIN_COUNT: usize = 8192;
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONNECTIONS: usize = 32;
 const GROUP_NAME_ATTRIBUTE: &str = "cn";
+/// The first of these that an entry has gives its password's version: Active Directory's, that of the password
+/// policy's draft, and then two that any modification changes.
+const VERSION_ATTRIBUTES: [&str; 4] =
+    ["pwdLastSet", "pwdChangedTime", "entryCSN", "modifyTimestamp"];
 const REFERRAL_CODE: u32 = 10;
 /// The result codes of a bind that say nothing of the password: `operationsError`, `timeLimitExceeded`,
 /// `adminLimitExceeded`, `busy`, `unavailable` and `other`.
@@ -49,13 +57,30 @@ pub struct LdapOptions {
     pub group_filter: String,
 }
 
+/// What the directory says of one entry.
+#[derive(Clone)]
+pub(crate) struct DirectoryUser {
+    /// The external name, which has the groups and the attributes.
+    pub(crate) name: String,
+    /// Changes with the password, and perhaps without.
+    pub(crate) password_version: u64,
+}
+
+/// The expected name and password version, and the key of [`Directory::logins`].
+type ConfirmationKey = (String, Option<u64>, [u8; 32]);
+
+/// The outcome of a lookup for open sessions, and until when it applies.
+type Confirmation = Option<(Result<bool>, Instant)>;
+
 pub(crate) struct Directory {
     options: LdapOptions,
     settings: LdapConnSettings,
     pub(crate) users: ExternalUsers,
     connections: Semaphore,
-    /// The names of the users whom the directory has confirmed, by a salted hash of the credentials.
-    logins: Cache<[u8; 32], (String, Instant)>,
+    /// The users whom the directory has confirmed, by a salted hash of the credentials.
+    logins: Cache<[u8; 32], (DirectoryUser, Instant)>,
+    /// A pool's sessions must not each bind with an outdated password, for which the directory may lock the account.
+    confirmations: Cache<ConfirmationKey, Arc<Mutex<Confirmation>>>,
     salt: [u8; 32],
 }
 
@@ -79,38 +104,90 @@ impl Directory {
             users: ExternalUsers::new("ldap", external),
             connections: Semaphore::new(MAX_CONNECTIONS),
             logins: Cache::new(CACHED_LOGIN_COUNT),
+            confirmations: Cache::new(CACHED_LOGIN_COUNT),
             salt: rand::random(),
         })
     }
 
     /// Returns the result of a recent [`Self::find_user`] that found one.
-    pub(crate) fn find_recent_user(&self, name: &str, password: Option<&str>) -> Option<String> {
+    pub(crate) fn find_recent_user(
+        &self,
+        name: &str,
+        password: Option<&str>,
+    ) -> Option<DirectoryUser> {
         let (user, found_at) = self.logins.get(&self.hash_credentials(name, password))?;
         (found_at.elapsed() < LOGIN_LIFETIME).then_some(user)
     }
 
-    /// Returns the external name of the directory's user `name`, unless `password` is wrong or the user
+    /// Returns the directory's user `name`, unless `password` is wrong or the user
     /// has none of the groups. Only an impersonation has no `password`.
     pub(crate) async fn find_user(
         &self,
         name: &str,
         password: Option<&str>,
-    ) -> Result<Option<String>> {
+    ) -> Result<Option<DirectoryUser>> {
         // A bind with an empty password succeeds, as an anonymous one.
         if password == Some("") {
             return Ok(None);
         }
-        if let Some(user) = self.find_recent_user(name, password) {
-            return Ok(Some(user));
+        match self.find_recent_user(name, password) {
+            Some(user) => Ok(Some(user)),
+            None => self.refresh_user(name, password).await,
         }
+    }
+
+    /// Returns false if `user` is one of the directory's, which no longer has it with those groups and
+    /// attributes. With `account` it must also accept that name and password, and with `password_version` still
+    /// have that one.
+    pub(crate) async fn confirm_user(
+        &self,
+        user: &str,
+        account: Option<&(String, String)>,
+        password_version: Option<u64>,
+    ) -> Result<bool> {
+        let Some(identity) = self.users.parse_name(user) else { return Ok(true) };
+        let (name, password) =
+            account.map_or((&identity.subject, None), |it| (&it.0, Some(it.1.as_str())));
+        let is_expected = |found: Option<DirectoryUser>| {
+            found.is_some_and(|it| {
+                it.name == user
+                    && password_version.is_none_or(|version| version == it.password_version)
+            })
+        };
+        if is_expected(self.find_recent_user(name, password)) {
+            return Ok(true);
+        }
+        let key = (user.to_owned(), password_version, self.hash_credentials(name, password));
+        let Ok(confirmation) =
+            self.confirmations.get_or_insert_with(&key, || Ok::<_, Infallible>(Arc::default()));
+        let mut confirmation = confirmation.lock().await;
+        if let Some((outcome, _)) = confirmation.as_ref().filter(|it| Instant::now() < it.1) {
+            return outcome.clone();
+        }
+        let outcome = self.refresh_user(name, password).await.map(is_expected);
+        let lifetime = if outcome == Ok(false) { LOGIN_LIFETIME } else { SHARED_OUTCOME_LIFETIME };
+        *confirmation = Some((outcome.clone(), Instant::now() + lifetime));
+        outcome
+    }
+
+    async fn refresh_user(
+        &self,
+        name: &str,
+        password: Option<&str>,
+    ) -> Result<Option<DirectoryUser>> {
         let lookup = timeout(LOGIN_TIMEOUT, self.look_up_user(name, password)).await;
         let user = lookup.map_err(LdapError::from).flatten().map_err(|error| {
             tracing::warn!(%error, "cannot look up a user at ldap.url");
             Error::new(ErrorKind::Unavailable, "the LDAP directory is unavailable")
         })?;
-        if let Some(user) = &user {
-            let key = self.hash_credentials(name, password);
-            self.logins.insert(key, (user.clone(), Instant::now()));
+        if let Some(user) = &user
+            && let Some(identity) = self.users.parse_name(&user.name)
+        {
+            // The second confirms a `nextUri`, which has no password.
+            for (name, password) in [(name, password), (&identity.subject, None)] {
+                let key = self.hash_credentials(name, password);
+                self.logins.insert(key, (user.clone(), Instant::now()));
+            }
         }
         Ok(user)
     }
@@ -127,7 +204,7 @@ impl Directory {
         &self,
         name: &str,
         password: Option<&str>,
-    ) -> Result<Option<String>, LdapError> {
+    ) -> Result<Option<DirectoryUser>, LdapError> {
         let LdapOptions { url, service_account, user_attribute, .. } = &self.options;
         let _permit = self.connections.acquire().await;
         let (connection, mut ldap) =
@@ -136,7 +213,8 @@ impl Directory {
         if let Some((dn, password)) = service_account {
             ldap.simple_bind(dn, password).await?.success()?;
         }
-        let attributes = self.users.options.attributes.iter().chain([user_attribute]).collect_vec();
+        let attributes = self.users.options.attributes.iter().chain([user_attribute]);
+        let attributes = attributes.map(String::as_str).chain(VERSION_ATTRIBUTES).collect_vec();
         let Some(entry) = self.find_entry(&mut ldap, name, &attributes).await? else {
             return Ok(None);
         };
@@ -147,7 +225,7 @@ impl Directory {
         for name in &names {
             if subject.is_none()
                 && self
-                    .find_entry(&mut ldap, name, &[user_attribute])
+                    .find_entry(&mut ldap, name, &[user_attribute.as_str()])
                     .await?
                     .is_some_and(|it| it.dn == entry.dn)
             {
@@ -164,11 +242,14 @@ impl Directory {
                 return Ok(None);
             }
         }
-        Ok(self.users.format_name(
+        let version = VERSION_ATTRIBUTES.iter().find_map(|it| get_values(&entry, it).first());
+        let password_version = version.map_or(0, |it| compute_fingerprint(it.as_bytes()));
+        let name = self.users.format_name(
             subject,
             |group| groups.iter().any(|it| it.to_lowercase() == group.to_lowercase()),
             |attribute| get_values(&entry, attribute).iter().exactly_one().ok().cloned(),
-        ))
+        );
+        Ok(name.map(|name| DirectoryUser { name, password_version }))
     }
 
     /// Returns `None` unless exactly one user has `name`.
@@ -176,7 +257,7 @@ impl Directory {
         &self,
         ldap: &mut Ldap,
         name: &str,
-        attributes: &[&String],
+        attributes: &[&str],
     ) -> Result<Option<SearchEntry>, LdapError> {
         let filter = format!("({}={})", self.options.user_attribute, ldap_escape(name));
         let entries = search_subtree(ldap, &self.options.user_base_dn, &filter, attributes).await?;

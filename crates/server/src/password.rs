@@ -60,6 +60,11 @@ impl PasswordHash {
             .is_ok_and(|actual| get_key(&actual) == get_key(self))
     }
 
+    /// Differs for every other password and salt.
+    pub(crate) fn compute_fingerprint(&self) -> u64 {
+        compute_fingerprint(&self.stored_key)
+    }
+
     pub(crate) fn into_scram_secret(self) -> ScramSecret {
         ScramSecret::Verifier {
             salt: self.salt,
@@ -104,6 +109,12 @@ fn parse_fields(text: &str) -> Option<PasswordHash> {
         stored_key: decode(stored_key)?.try_into().ok()?,
         server_key: decode(server_key)?.try_into().ok()?,
     })
+}
+
+/// Identifies `value`. A secret one must be slow or impossible to guess.
+pub(crate) fn compute_fingerprint(value: &[u8]) -> u64 {
+    let digest = compute_hmac(value, b"shoal fingerprint");
+    u64::from_le_bytes(*digest.first_chunk().expect("SHA-256 has 32 bytes"))
 }
 
 pub(crate) fn compute_hmac(key: &[u8], message: &[u8]) -> [u8; 32] {

@@ -72,6 +72,11 @@ impl Quota {
         Some(Permit { quota: Arc::clone(self), amount, is_from_reserve, user: OnceLock::new() })
     }
 
+    /// Returns how much of the limit is not taken.
+    pub(crate) fn get_free_amount(&self) -> usize {
+        self.limit.saturating_sub(self.usage.lock().total)
+    }
+
     fn get_capacity(&self) -> usize {
         self.limit.saturating_add(self.limit / 8)
     }

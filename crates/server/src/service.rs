@@ -17,7 +17,7 @@ use shoal_pgcatalog::{Backends, SystemCatalog};
 use shoal_sql::{Description, Query, Session};
 use tokio_util::sync::CancellationToken;
 
-use crate::{Permit, PollingService, RequestMemory, WriteService};
+use crate::{GuardedResult, Permit, PollingService, RequestMemory, WriteService};
 
 /// A query to accept.
 #[derive(Clone, Debug)]
@@ -107,7 +107,7 @@ pub trait QueryService: Send + Sync + 'static {
     async fn get_status(&self, user: &str, id: QueryId) -> Result<QueryStatus>;
 
     /// Waits for the outcome, and returns the saved rows or the saved error.
-    async fn wait_for_result(&self, user: &str, id: QueryId) -> Result<QueryResult>;
+    async fn wait_for_result(&self, user: &str, id: QueryId) -> Result<GuardedResult>;
 
     /// Cancels a query, unless it already has an outcome.
     async fn cancel(&self, user: &str, id: QueryId) -> Result<QueryStatus>;

@@ -14,17 +14,23 @@ use shoal_core::{
     split_user_name,
 };
 use shoal_sql::Session;
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
 
 use crate::external_users::{ExternalOptions, ExternalUsers};
 use crate::ldap::{Directory, LdapOptions};
+use crate::logins::{Credential, Login};
 use crate::oidc::{OAUTH_USER, OIDC_USER, OidcOptions, Provider};
-use crate::password::{PasswordHash, SALT_BYTES, compute_hmac};
+use crate::password::{PasswordHash, SALT_BYTES, compute_fingerprint, compute_hmac};
 
 /// A token names its user as well, so it must be too long to guess or to collide.
 const MIN_TOKEN_BYTES: usize = 16;
 
 /// How often [`Users::maintain_signing_keys`] looks whether the keys are stale.
 const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Wrong passwords occupy at most this many threads, and none that serves other clients.
+static KEY_DERIVATIONS: Semaphore = Semaphore::const_new(2);
 
 /// An HMAC-SHA-256 value under the key of a [`Users`].
 type Tag = [u8; 32];
@@ -57,13 +63,6 @@ pub struct UserRights {
     pub impersonated_groups: Arc<[String]>,
 }
 
-/// A user whose credentials are valid.
-pub(crate) struct Login {
-    pub(crate) user: String,
-    /// Set if those are a token that expires.
-    pub(crate) expires_at: Option<SystemTime>,
-}
-
 /// The arguments of [`Users::add_user`]. It holds secrets, and so has no `Debug`.
 #[derive(Default)]
 pub struct UserOptions<'a> {
@@ -83,11 +82,14 @@ struct Account {
     /// Differs from that of every earlier account with the same name.
     id: u64,
     password: Option<Password>,
+    token_fingerprints: Vec<u64>,
     rights: UserRights,
 }
 
 struct Password {
     hash: PasswordHash,
+    /// Unlike the salt of a plaintext password, it does not depend on the cluster's secret.
+    fingerprint: u64,
     /// Set once the plaintext has been seen. HTTP sends it with every request, and checking the tag
     /// takes one HMAC instead of thousands.
     tag: OnceLock<Tag>,
@@ -134,15 +136,24 @@ impl Users {
             (Some(_), Some(_)) => return reject_option("give password or password_hash, not both"),
             (Some(password), None) => Some(Password {
                 hash: PasswordHash::with_salt(password, self.derive_salt(name))?,
+                fingerprint: PasswordHash::with_salt(password, derive_public_salt(name))?
+                    .compute_fingerprint(),
                 tag: self.compute_tag("password", password).into(),
             }),
-            (None, hash) => hash.map(|hash| Password { hash, tag: OnceLock::new() }),
+            (None, hash) => hash.map(|hash| Password {
+                fingerprint: hash.compute_fingerprint(),
+                hash,
+                tag: OnceLock::new(),
+            }),
         };
         if password.is_none() && tokens.is_empty() && !is_impersonated {
             return reject_option("a password or tokens are required");
         }
-        tokens.into_iter().try_for_each(|token| self.add_token(name, token))?;
-        self.accounts.insert(name.to_owned(), Account { id: rand::random(), password, rights });
+        tokens.iter().try_for_each(|token| self.add_token(name, token))?;
+        let token_fingerprints =
+            tokens.iter().map(|it| compute_fingerprint(it.as_bytes())).collect();
+        let account = Account { id: rand::random(), password, token_fingerprints, rights };
+        self.accounts.insert(name.to_owned(), account);
         Ok(())
     }
 
@@ -205,36 +216,90 @@ impl Users {
         }
         let user = match &self.directory {
             Some(it) if let Some(user) = it.find_recent_user(name, Some(password)) => Some(user),
-            _ if self.is_empty() || self.is_password_valid(name, password) => Some(name.to_owned()),
+            _ if self.is_empty() || self.is_password_valid(name, password).await => {
+                return Ok(self.create_password_login(name));
+            }
             Some(directory) => directory.find_user(name, Some(password)).await?,
             None => None,
         };
-        Ok(Login { user: user.ok_or_else(|| report_failed_login(name))?, expires_at: None })
+        let user = user.ok_or_else(|| report_failed_login(name))?;
+        let directory_account = Some((name.to_owned(), password.to_owned()));
+        let credential = Credential::DirectoryPassword(user.password_version);
+        Ok(Login { user: user.name, credential, directory_account })
+    }
+
+    /// Fails with [`ErrorKind::InvalidPassword`] if the credentials of `login` would no longer give its user,
+    /// unless they have only expired.
+    pub(crate) async fn check_revocation(&self, login: &Login) -> Result<()> {
+        if self.is_empty() {
+            return Ok(());
+        } else if self.get_account_id(&login.user).is_none() {
+            return Err(report_removed_user(&login.user));
+        }
+        let (authenticated, effective) = split_user_name(&login.user);
+        let mut is_valid = match login.credential {
+            Credential::Name
+            | Credential::ProviderToken { .. }
+            | Credential::DirectoryPassword(_) => true,
+            Credential::Anonymous => false,
+            Credential::Password(fingerprint) => {
+                self.find_password(authenticated).is_some_and(|it| it.fingerprint == fingerprint)
+            }
+            Credential::Token(fingerprint) => (self.accounts.get(authenticated))
+                .is_some_and(|it| it.token_fingerprints.contains(&fingerprint)),
+        };
+        if let Some(directory) = &self.directory {
+            let account = login.directory_account.as_ref();
+            let version = match login.credential {
+                Credential::DirectoryPassword(version) if account.is_none() => Some(version),
+                _ => None,
+            };
+            is_valid = is_valid
+                && directory.confirm_user(authenticated, account, version).await?
+                && (effective == authenticated
+                    || directory.confirm_user(effective, None, None).await?);
+        }
+        is_valid.then_some(()).ok_or_else(|| {
+            let message = format!(
+                "the password, the token or the LDAP entry of user {:?} has changed: log in again",
+                login.user
+            );
+            Error::new(ErrorKind::InvalidPassword, message)
+        })
     }
 
     /// Returns a credential for `login` that any node with the same cluster secret accepts.
-    pub(crate) fn sign_login(&self, Login { user, expires_at }: &Login) -> String {
-        let expiry = expires_at.and_then(|it| it.duration_since(SystemTime::UNIX_EPOCH).ok());
+    pub(crate) fn sign_login(&self, Login { user, credential, .. }: &Login) -> String {
+        let expiry = match credential {
+            Credential::ProviderToken { expires_at } => {
+                expires_at.duration_since(SystemTime::UNIX_EPOCH).ok()
+            }
+            _ => None,
+        };
         let payload = format!("{} {user}", expiry.unwrap_or_default().as_secs());
         BASE64_URL_SAFE_NO_PAD
             .encode([&self.compute_tag("login", &payload), payload.as_bytes()].concat())
     }
 
     /// Returns the user of a result of [`Self::sign_login`] that has not expired.
-    pub(crate) fn verify_signed_login(&self, credential: &str) -> Option<String> {
+    pub(crate) fn verify_signed_login(&self, credential: &str) -> Option<Login> {
         let content = BASE64_URL_SAFE_NO_PAD.decode(credential).ok()?;
         let (tag, payload) = content.split_at_checked(size_of::<Tag>())?;
         let payload = str::from_utf8(payload).ok()?;
         verify_slices_are_equal(tag, &self.compute_tag("login", payload)).ok()?;
         let (expiry_seconds, user) = payload.split_once(' ')?;
-        let is_current =
-            SystemTime::UNIX_EPOCH.elapsed().ok()?.as_secs() < expiry_seconds.parse().ok()?;
-        (is_current && self.find_rights(user).is_some()).then(|| user.to_owned())
+        let expires_at = SystemTime::UNIX_EPOCH + Duration::from_secs(expiry_seconds.parse().ok()?);
+        (SystemTime::now() < expires_at && self.find_rights(user).is_some())
+            .then(|| Login::new(user, Credential::ProviderToken { expires_at }))
     }
 
-    /// Returns the name under which the authenticated `user` runs queries if it asks to be `target`.
-    /// The error is the same whether or not `target` exists.
-    pub(crate) async fn select_user(&self, user: String, target: Option<String>) -> Result<String> {
+    /// Returns `login` with the name under which it runs queries if it asks to be `target`. The error is the
+    /// same whether or not `target` exists.
+    pub(crate) async fn select_user(&self, login: Login, target: Option<String>) -> Result<Login> {
+        Ok(Login { user: self.resolve_target(login.user, target).await?, ..login })
+    }
+
+    async fn resolve_target(&self, user: String, target: Option<String>) -> Result<String> {
         let Some(target) = target.filter(|it| *it != user) else { return Ok(user) };
         let can_impersonate =
             self.find_rights(&user).is_some_and(|it| !it.impersonated_groups.is_empty());
@@ -242,14 +307,14 @@ impl Users {
             _ if self.is_empty() => return Ok(target),
             _ if self.accounts.contains_key(&target) => Some(target.clone()),
             Some(directory) if can_impersonate && target != OIDC_USER => {
-                directory.find_user(&target, None).await?
+                directory.find_user(&target, None).await?.map(|it| it.name)
             }
             // An entry may have further names.
             Some(directory)
                 if directory.users.parse_name(&user).is_some()
                     && !self.is_name_of(&target, &user) =>
             {
-                directory.find_user(&target, None).await?
+                directory.find_user(&target, None).await?.map(|it| it.name)
             }
             _ => None,
         };
@@ -372,21 +437,34 @@ impl Users {
     }
 
     /// A failure takes the time of one key derivation, whether or not the user exists.
-    fn is_password_valid(&self, name: &str, password: &str) -> bool {
+    async fn is_password_valid(&self, name: &str, password: &str) -> bool {
         let tag = self.compute_tag("password", password);
         let known_tag = self.find_password(name).map(|password| &password.tag);
         if known_tag.and_then(OnceLock::get) == Some(&tag) {
             return true;
         }
-        let is_valid = self.get_password_hash(name).matches_password(password);
+        let (hash, password) = (self.get_password_hash(name), password.to_owned());
+        let permit = KEY_DERIVATIONS.acquire().await;
+        let derivation = spawn_blocking(move || {
+            let _permit = permit;
+            hash.matches_password(&password)
+        });
+        let is_valid = derivation.await.unwrap_or(false);
         if is_valid && let Some(known_tag) = known_tag {
             known_tag.get_or_init(|| tag);
         }
         is_valid
     }
 
-    pub(crate) fn find_token_user(&self, token: &str) -> Option<&str> {
-        self.token_users.get(&self.compute_tag("token", token)).map(String::as_str)
+    pub(crate) fn verify_token(&self, token: &str) -> Option<Login> {
+        let user = self.token_users.get(&self.compute_tag("token", token))?;
+        Some(Login::new(user, Credential::Token(compute_fingerprint(token.as_bytes()))))
+    }
+
+    /// Returns the login of a client that has proven the configured password of `name`, if one is needed.
+    pub(crate) fn create_password_login(&self, name: &str) -> Login {
+        let credential = self.find_password(name).map(|it| Credential::Password(it.fingerprint));
+        Login::new(name, credential.unwrap_or(Credential::Anonymous))
     }
 
     /// For a `name` without a password, returns a hash that matches none.
@@ -408,6 +486,11 @@ impl Users {
     }
 }
 
+fn derive_public_salt(name: &str) -> [u8; SALT_BYTES] {
+    let digest = compute_hmac(b"shoal salt", name.as_bytes());
+    *digest.first_chunk().expect("a digest is longer than a salt")
+}
+
 fn set_default_class(session: &mut Session, class: WorkloadClass) {
     session
         .set_default("shoal.workload_class", class.get_name())
@@ -416,6 +499,10 @@ fn set_default_class(session: &mut Session, class: WorkloadClass) {
 
 fn reject_option<T>(message: impl Into<String>) -> Result<T> {
     Err(Error::new(ErrorKind::InvalidParameter, message))
+}
+
+pub(crate) fn report_removed_user(user: &str) -> Error {
+    Error::new(ErrorKind::InvalidPassword, format!("user {user:?} has been removed"))
 }
 
 /// The one error for both an unknown user and a wrong password.

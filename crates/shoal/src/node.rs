@@ -163,7 +163,9 @@ pub(crate) fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         switch.enable();
     }
     let mut files = SourceFiles::default();
-    let config = arguments.config.as_deref().map(|path| read_config(path, &mut files));
+    let client_addresses = [arguments.pg_listen, arguments.flight_listen, arguments.http_listen];
+    let config =
+        arguments.config.as_deref().map(|path| read_config(path, &client_addresses, &mut files));
     let config = config.transpose()?.unwrap_or_default();
     let defaults = ServerOptions::default();
     let server = ServerOptions {

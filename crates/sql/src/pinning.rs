@@ -158,6 +158,9 @@ impl Pinner<'_> {
             }
             match relation {
                 Relation::Table(table) => {
+                    if scope.is_policy && self.session.get_pinned_objects().is_some() {
+                        sources.unpinned_tables.insert(reference.clone());
+                    }
                     sources.table_names.insert(reference.clone(), name);
                     sources.tables.insert(reference, table);
                 }
@@ -220,6 +223,7 @@ impl Pinner<'_> {
             let (query, mut sources) = self.pin_policy_query(table, &policy).await?;
             let reference = TableReference::bare(table.name.as_str());
             sources.tables.insert(reference.clone(), Arc::clone(provider));
+            sources.unpinned_tables.remove(&reference);
             sources.table_names.insert(reference, table.clone());
             let column_masks = policy.column_masks;
             Ok(PinnedPolicy { table: table.clone(), query, column_masks, sources })

@@ -1,14 +1,19 @@
 """`[ldap]` with a real OpenLDAP server."""
 
+import os
+import signal
 from collections.abc import Iterator
 
+import psycopg
 import pytest
 import requests
+from playwright.sync_api import expect
 
+from support.browser import requires_chromium, run_browser
 from support.certificates import create_certificate
 from support.local_nodes import PASSWORD, LocalNodes
 from support.login_servers import SERVICE_DN, SERVICE_PASSWORD, SUFFIX, format_entries, run_openldap
-from support.nodes import TIMEOUT_SECONDS, assert_no_secret_is_stored
+from support.nodes import TIMEOUT_SECONDS, assert_no_secret_is_stored, get_metric, wait_until
 from support.protocols import query_all_protocols
 
 SQL = "SELECT sum(amount) FROM sales.orders"
@@ -97,6 +102,77 @@ def test_outage_lets_nobody_new_in(nodes, server):
     server["process"].wait()
     credentials = [("bob", "bob-secret"), ("root", PASSWORD), ("bob", "x"), ("ann", "ann-secret")]
     assert [log_in(node, *it).status_code for it in credentials] == [200, 200, 503, 503]
+
+
+def forget_logins(node: dict) -> None:
+    """A reload has the effect of waiting for 60 s."""
+    count = get_metric(node, "shoal_config_reloads_total")
+    os.kill(node["pid"], signal.SIGHUP)
+    wait_until(lambda: get_metric(node, "shoal_config_reloads_total") > count)
+
+
+def open_session(node: dict, user: str, password: str, **options) -> psycopg.Connection:
+    url = f"postgresql://{node['pg']}/shoal"
+    return psycopg.connect(url, user=user, password=password, autocommit=True, **options)
+
+
+ANN_DN, STAFF_DN = f"uid=ann,ou=people,{SUFFIX}", f"cn=staff,ou=groups,{SUFFIX}"
+CHANGES = {
+    "entry": f"dn: {ANN_DN}\nchangetype: delete",
+    "group": f"dn: {STAFF_DN}\nchangetype: modify\ndelete: member\nmember: {ANN_DN}",
+    "attribute": f"dn: {ANN_DN}\nchangetype: modify\ndelete: departmentNumber",
+    "password": f"dn: {ANN_DN}\nchangetype: modify\nreplace: userPassword\nuserPassword: other",
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_change_of_an_entry_ends_its_sessions(nodes, server, change):
+    node = start_node(nodes, server["ldaps"], server["certificate"])
+    options = {"auth": ("ann", "ann-secret"), "timeout": TIMEOUT_SECONDS}
+    page = requests.post(f"http://{node['http']}/v1/statement", SQL, **options).json()
+    forget_logins(node)
+    assert requests.get(page["nextUri"], timeout=TIMEOUT_SECONDS).ok
+    with (
+        open_session(node, "ANN", "ann-secret") as session,
+        open_session(node, "superset", PASSWORD, options="-c role=ann") as impersonation,
+        open_session(node, "bob", "bob-secret") as other_session,
+    ):
+        server["modify"](CHANGES[change])
+        forget_logins(node)
+
+        assert other_session.execute(SQL).fetchall() == [(43,)]
+        # An impersonation does not depend on the entry's password.
+        for connection in [session] if change == "password" else [session, impersonation]:
+            with pytest.raises(psycopg.errors.InvalidPassword):
+                connection.execute(SQL)
+    assert requests.get(page["nextUri"], timeout=TIMEOUT_SECONDS).status_code == 401
+    response = requests.get(page["nextUri"], auth=("ann", "other"), timeout=TIMEOUT_SECONDS)
+    assert response.status_code == (200 if change == "password" else 401)
+
+
+def test_outage_fails_the_statements_of_a_session_and_keeps_it_open(nodes, server):
+    node = start_node(nodes, server["ldaps"], server["certificate"])
+    with open_session(node, "bob", "bob-secret") as session:
+        server["process"].kill()
+        server["process"].wait()
+        forget_logins(node)
+        for _ in range(2):
+            with pytest.raises(psycopg.errors.IoError, match="LDAP"):
+                session.execute(SQL)
+
+
+@requires_chromium
+def test_browser_signs_in_to_the_web_ui(nodes, server):
+    node = start_node(nodes, server["ldaps"], server["certificate"])
+    with run_browser() as browser:
+        pages = {
+            password: browser.new_page(http_credentials={"username": "bob", "password": password})
+            for password in ["bob-secret", "ann-secret"]
+        }
+        assert [it.goto(f"http://{node['http']}").status for it in pages.values()] == [200, 401]
+        expect(pages["bob-secret"].locator("main#overview")).to_be_visible()
+        assert pages["bob-secret"].evaluate("fetch('/v1/overview').then(it => it.status)") == 200
+        expect(pages["ann-secret"].locator("body")).to_contain_text("valid user name and password")
 
 
 def test_member_of_a_granted_group_is_impersonated(nodes, server):

@@ -490,7 +490,7 @@ def test_key_of_another_certificate_stops_the_node(nodes, create_command, tmp_pa
 def test_node_behind_a_tls_proxy_may_listen_on_every_interface(create_command, tmp_path):
     addresses = dict.fromkeys(["pg", "flight", "http", "peer"], "0.0.0.0:0")
     config = f"tls_terminated_by_proxy = true\n{PEER_CONFIG}"
-    config += f'users.omar.password = "{PASSWORDS["omar"]}"'
+    config += f'users.omar = {{ password = "{PASSWORDS["omar"]}", tables = ["*"] }}'
     command = create_command(config, (tmp_path / "ledger").as_uri(), **addresses)
 
     with run_node([*command, "--advertise", "127.0.0.1"], tmp_path) as addresses:

@@ -127,6 +127,21 @@ def test_session_ends_when_its_token_expires(nodes, provider):
             connection.execute(SQL)
 
 
+def test_next_uri_needs_a_renewed_token_after_the_expiry(nodes, provider):
+    def send_request(method: str, url: str, token: str | None, **options) -> requests.Response:
+        headers = {"Authorization": token and f"Bearer {token}"}
+        return requests.request(method, url, headers=headers, timeout=TIMEOUT_SECONDS, **options)
+
+    url, expiry = f"http://{nodes.nodes[0]['http']}/v1/statement", time.time() + 3
+    page = send_request("POST", url, provider.create_token(**CLAIMS, exp=expiry), data=SQL).json()
+    wait_until(lambda: time.time() > expiry)
+    for token in [None, provider.create_token(**CLAIMS, sub="bob")]:
+        assert send_request("GET", page["nextUri"], token).status_code == 401
+    while "nextUri" in page:
+        page = send_request("GET", page["nextUri"], provider.create_token(**CLAIMS)).json()
+    assert page["data"] == [[3]]
+
+
 def test_new_key_is_fetched_and_outlasts_an_outage_and_a_reload(nodes, provider):
     node = nodes.nodes[0]
     provider.keys["second"] = create_key("ES256")

@@ -100,8 +100,14 @@ def run_openldap(target_directory: Path, directory: Path, entries: str) -> Itera
     environment = {"LD_LIBRARY_PATH": str(next(root.glob("usr/lib/*-linux-gnu*")))}
     load_command = [command[0], "-Tadd", *command[1:]]
     subprocess.run(load_command, input=entries, text=True, env=environment, check=True)
+
+    def modify_entries(changes: str) -> None:
+        """The running server sees `changes`, which are in LDIF."""
+        modify_command = [command[0], "-Tmodify", *command[1:]]
+        subprocess.run(modify_command, input=f"{changes}\n", text=True, env=environment, check=True)
+
     ports = {scheme: find_free_port() for scheme in ["ldap", "ldaps"]}
     urls = {scheme: f"{scheme}://127.0.0.1:{port}" for scheme, port in ports.items()}
     with run_process([*command, "-d0", "-h", " ".join(urls.values())], env=environment) as process:
         wait_until(lambda: all(map(is_listening, ports.values())))
-        yield urls | {"certificate": certificate, "process": process}
+        yield urls | {"certificate": certificate, "process": process, "modify": modify_entries}

@@ -14,7 +14,9 @@ use parking_lot::Mutex;
 use shoal_catalog::{
     CatalogObject, MetadataTableKind, Table, TableVersions, check_field_uses, prune_by_small_inputs,
 };
-use shoal_core::{Error, ErrorKind, RequiredGrants, Result, Snapshots, TableVersion};
+use shoal_core::{
+    Error, ErrorKind, RequiredGrants, Result, Snapshots, TableVersion, format_table_name,
+};
 use shoal_pgcatalog::SystemCatalog;
 use shoal_scan::RowVisibility;
 use shoal_sql::{
@@ -34,6 +36,17 @@ use crate::planning::staged_writes::find_staged_table;
 /// A qualified namespace and a name in it.
 type ObjectName = (String, String);
 
+/// Which state of a table or a view a lookup returns.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum ReadScope {
+    /// That of the first read in a `REPEATABLE READ` transaction.
+    Transaction,
+    /// The current one.
+    Statement,
+}
+
+type Lookups = BTreeMap<(ObjectName, ReadScope), Arc<OnceCell<CatalogObject>>>;
+
 /// Resolves the tables of one query, and records the snapshot that each was pinned to.
 pub(crate) struct SnapshotRecorder<'a> {
     tables: &'a Tables,
@@ -41,7 +54,7 @@ pub(crate) struct SnapshotRecorder<'a> {
     session: &'a Session,
     pub(crate) predictions: Option<&'a Predictions>,
     /// One lookup serves all versions and metadata tables of a table, in all views.
-    lookups: Mutex<BTreeMap<ObjectName, Arc<OnceCell<CatalogObject>>>>,
+    lookups: Mutex<Lookups>,
     /// The memory of the metadata in `lookups`.
     pinned_bytes: Mutex<u64>,
     pub(crate) catalog_time: Mutex<Duration>,
@@ -107,7 +120,7 @@ impl<'a> SnapshotRecorder<'a> {
             .lookups
             .lock()
             .keys()
-            .any(|it| fold_case(&it.0, &it.1) == fold_case(namespace, name))
+            .any(|(it, _)| fold_case(&it.0, &it.1) == fold_case(namespace, name))
         {
             return Ok(true);
         }
@@ -126,18 +139,28 @@ impl<'a> SnapshotRecorder<'a> {
     async fn pin_object(&self, namespace: &str, name: &str) -> Result<CatalogObject> {
         let (grants, key) = (self.session.get_grants(), (namespace.to_owned(), name.to_owned()));
         grants.check_table(namespace, name)?;
-        let object = self.pin_without_grant(namespace, name).await?;
+        let scope = match self.session.get_pinned_objects() {
+            Some(_) => ReadScope::Transaction,
+            None => ReadScope::Statement,
+        };
+        let object = self.pin_without_grant(namespace, name, scope).await?;
         self.tables.policy_tables.record_table(&key, &object).await?;
         self.tables.policy_tables.check_read(grants, &key, &object).await?;
         self.names.lock().insert(key);
         Ok(object)
     }
 
-    async fn pin_without_grant(&self, namespace: &str, name: &str) -> Result<CatalogObject> {
+    async fn pin_without_grant(
+        &self,
+        namespace: &str,
+        name: &str,
+        scope: ReadScope,
+    ) -> Result<CatalogObject> {
         let key = (namespace.to_owned(), name.to_owned());
-        let lookup = self.lookups.lock().entry(key.clone()).or_default().clone();
+        let lookup = self.lookups.lock().entry((key.clone(), scope)).or_default().clone();
         let pin_object = || async {
-            let kept = self.session.get_pinned_objects();
+            let kept =
+                self.session.get_pinned_objects().filter(|_| scope == ReadScope::Transaction);
             let object = match kept.and_then(|objects| objects.find_object(&key)) {
                 Some(object) => object,
                 None => match self.predictions {
@@ -151,12 +174,31 @@ impl<'a> SnapshotRecorder<'a> {
             }
             Result::<_>::Ok(kept.map_or(object.clone(), |it| it.insert_object(&key, object)))
         };
-        lookup.get_or_try_init(pin_object).await.cloned()
+        let object = lookup.get_or_try_init(pin_object).await?;
+        // A view binds its columns by the one ID that `find_pinned_table` gives for a name.
+        match self.list_pinned_objects(key).as_slice() {
+            [CatalogObject::Table(earlier), CatalogObject::Table(current)]
+                if earlier.find_uuid_hash() != current.find_uuid_hash() =>
+            {
+                let name = format_table_name(namespace, name);
+                let message = format!(
+                    "another transaction has replaced \"{name}\", which a policy reads, since this one read it"
+                );
+                Err(Error::new(ErrorKind::WriteConflict, message))
+            }
+            _ => Ok(object.clone()),
+        }
+    }
+
+    /// Returns the object of each [`ReadScope`] in which the query has read `name`.
+    fn list_pinned_objects(&self, name: ObjectName) -> Vec<CatalogObject> {
+        let scopes = (name.clone(), ReadScope::Transaction)..=(name, ReadScope::Statement);
+        self.lookups.lock().range(scopes).filter_map(|(_, it)| it.get().cloned()).collect()
     }
 
     fn find_pinned_table(&self, name: &TableName) -> Option<TableVersions> {
-        match self.lookups.lock().get(&(name.namespace.clone(), name.name.clone()))?.get()? {
-            CatalogObject::Table(table) => Some(table.clone()),
+        match self.list_pinned_objects((name.namespace.clone(), name.name.clone())).pop()? {
+            CatalogObject::Table(table) => Some(table),
             CatalogObject::View(_) => None,
         }
     }
@@ -291,7 +333,9 @@ impl TableResolver for SnapshotRecorder<'_> {
     }
 
     async fn resolve_policy_table(&self, name: &TableName) -> Result<Relation> {
-        let object = self.pin_without_grant(&name.namespace, &name.name).await?;
+        // No transaction keeps an entitlement that has been removed.
+        let object =
+            self.pin_without_grant(&name.namespace, &name.name, ReadScope::Statement).await?;
         if let CatalogObject::Table(table) = &object {
             self.policy_sources.lock().insert(table.get_name().to_owned());
         }

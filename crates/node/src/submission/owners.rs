@@ -77,7 +77,7 @@ impl QueryOwners {
         Manifest { header, outcome, .. }: &'a Manifest,
     ) -> Result<Result<&'a SavedResult>> {
         let (grants, required) = (self.get_grants(user), header.get_required_grants());
-        if header.write.is_none() || header.user != user {
+        if !is_own_write(user, header) {
             grants.check_required(&required)?;
         }
         Ok(match outcome {
@@ -87,4 +87,9 @@ impl QueryOwners {
             }
         })
     }
+}
+
+/// Returns whether `user` gets the outcome of the query whatever rights they have lost.
+pub(crate) fn is_own_write(user: &str, header: &QueryHeader) -> bool {
+    header.write.is_some() && header.user == user
 }

@@ -12,7 +12,7 @@ use metrics_exporter_prometheus::PrometheusHandle;
 use sha2::{Digest, Sha256};
 use shoal_core::{
     AccountLease, Error, ErrorKind, NodeId, Priority, QueryAccount, QueryId, QueryState,
-    QueryStatus, Result,
+    QueryStatus, RequiredGrants, Result,
 };
 use shoal_executor::{EncodedGraph, Executor, ResultIndex};
 use shoal_ledger::{IdempotencyKey, Ledger, Manifest, Outcome, QueryHeader, parse_log_days};
@@ -24,7 +24,8 @@ use shoal_pgcatalog::{Backends, QueryLimiter, SystemCatalog};
 use shoal_planner::SplitOptions;
 use shoal_scheduler::{AcceptRule, AdmissionRequest, Progress, Submission};
 use shoal_server::{
-    Permit, PollingService, QueryRequest, QueryResult, QueryService, RequestMemory, WriteService,
+    GuardedResult, Permit, PollingService, QueryRequest, QueryResult, QueryService, RequestMemory,
+    WriteService,
 };
 use shoal_sql::{COMMAND_METADATA_KEY, Description, Query, Session};
 use shoal_storage::Storage;
@@ -45,7 +46,7 @@ use crate::planning::{PinnedPlan, PlanSource, QueryPlanner, describe_recurrence}
 use crate::readiness::store_access::StoreAccessChecker;
 use crate::sharing::{QuerySharing, Role, derive_sharing_key};
 use crate::submission::acceptance::{PlannedSubmission, Preparation, convert_lookup};
-use crate::submission::owners::QueryOwners;
+use crate::submission::owners::{QueryOwners, is_own_write};
 use crate::submission::pages::TokenKey;
 use crate::submission::rejections::RejectionRecorder;
 use crate::submission::results::{ResultReader, estimate_transfer_bytes};
@@ -133,7 +134,7 @@ impl QueryService for NodeService {
         self.control.fail_when_isolated(request).await
     }
 
-    async fn wait_for_result(&self, user: &str, query_id: QueryId) -> Result<QueryResult> {
+    async fn wait_for_result(&self, user: &str, query_id: QueryId) -> Result<GuardedResult> {
         let record_error = {
             let (rejections, user, start) =
                 (self.rejections.clone(), user.to_owned(), Instant::now());
@@ -151,7 +152,7 @@ impl QueryService for NodeService {
         let result = self.control.fail_when_isolated(self.open_result(user, query_id));
         let result = expiry.run_until_cancelled(result).await;
         let result = result.unwrap_or_else(|| Err(report_drain_expiry(query_id)));
-        let QueryResult { schema, batches } = match result {
+        let (QueryResult { schema, batches }, required_grants) = match result {
             Ok(outcome) => {
                 self.pending_writes.record_delivery(user, query_id);
                 outcome?
@@ -163,13 +164,13 @@ impl QueryService for NodeService {
         };
         if is_write_result(&schema) {
             // Its one row is in the manifest, and a drain must not withhold it.
-            return Ok(QueryResult { schema, batches });
+            return Ok(GuardedResult::new(QueryResult { schema, batches }, required_grants));
         }
         let batches = batches.map(move |batch| {
             if expiry.is_cancelled() { Err(report_drain_expiry(query_id)) } else { batch }
         });
         let batches = batches.or_else(move |error| record_error(error).map(Err));
-        Ok(QueryResult { schema, batches: batches.boxed() })
+        Ok(GuardedResult::new(QueryResult { schema, batches: batches.boxed() }, required_grants))
     }
 
     async fn cancel(&self, user: &str, query_id: QueryId) -> Result<QueryStatus> {
@@ -397,8 +398,12 @@ impl NodeService {
         }
     }
 
-    /// The inner error is the query's saved outcome.
-    async fn open_result(&self, user: &str, query_id: QueryId) -> Result<Result<QueryResult>> {
+    /// Also returns the second argument of [`GuardedResult::new`]. The inner error is the query's saved outcome.
+    async fn open_result(
+        &self,
+        user: &str,
+        query_id: QueryId,
+    ) -> Result<Result<(QueryResult, Option<RequiredGrants>)>> {
         let mut awaited_permit = None;
         loop {
             self.owners.check_owner(&self.forwarder, user, query_id).await?;
@@ -414,11 +419,11 @@ impl NodeService {
             let permit =
                 awaited_permit.or_else(|| self.results.try_admit_transfer(user, size_bytes));
             if let Some(permit) = permit {
-                return self
-                    .results
-                    .read_result(permit, result.clone(), &self.forwarder)
-                    .await
-                    .map(Ok);
+                let header = &manifest.header;
+                let required = (!is_own_write(user, header)).then(|| header.get_required_grants());
+                let rows =
+                    self.results.read_result(permit, result.clone(), &self.forwarder).await?;
+                return Ok(Ok((rows, required)));
             }
             // No quota counts the inline rows of a waiting client, so they are read again afterwards.
             drop(manifest);

@@ -9,11 +9,13 @@ use axum::middleware::Next;
 use axum::response::Response;
 use shoal_core::Result;
 use shoal_sql::Session;
-use tonic::Request;
 use tonic::metadata::{AsciiMetadataValue, MetadataMap};
+use tonic::{Request, Status};
 
 use super::error::convert_error;
 use crate::authorization::{IMPERSONATION_HEADER, authenticate_header, get_credentials};
+use crate::listener::Admission;
+use crate::logins::Authorizer;
 use crate::{QueryService, ServerOptions};
 
 pub(super) const AUTHORIZATION: &str = "authorization";
@@ -27,14 +29,16 @@ const DATABASE: &str = "shoal";
 pub(super) async fn create_session(
     headers: &HeaderMap,
     options: &ServerOptions,
-) -> Result<Session> {
-    let users = options.users.load_full();
-    let user =
-        authenticate_header(&users, headers.get(AUTHORIZATION).map(|it| it.as_bytes())).await?;
+    admission: &Admission,
+) -> Result<(Session, Authorizer)> {
+    let (users, header) = (options.users.load_full(), headers.get(AUTHORIZATION));
+    let login =
+        authenticate_header(&users, header.map(|it| it.as_bytes()), &admission.throttle).await?;
     let target =
         headers.get(IMPERSONATION_HEADER).map(|it| String::from_utf8_lossy(it.as_bytes()).into());
-    let user = users.select_user(user, target).await?;
-    Ok(options.create_session(&user, DATABASE))
+    let login = users.select_user(login, target).await?;
+    admission.check_user(&login.user)?;
+    Ok((options.create_session(&login.user, DATABASE), Authorizer::new(&options.users, login)))
 }
 
 /// A layer that applies the settings in a call's headers. The query log gets an invalid one as a `SET`.
@@ -59,6 +63,15 @@ pub(super) async fn apply_settings(
 
 pub(super) fn get_session<T>(request: &Request<T>) -> &Session {
     request.extensions().get().expect("a layer attaches a session to every call")
+}
+
+pub(super) fn get_authorizer<T>(request: &Request<T>) -> &Authorizer {
+    request.extensions().get().expect("a layer attaches an authorizer to every call")
+}
+
+/// Returns the session of a unary call, whose message may have arrived long after its headers.
+pub(super) async fn refresh_session<T>(request: &Request<T>) -> Result<Session, Status> {
+    get_authorizer(request).refresh_session(get_session(request)).await.map_err(convert_error)
 }
 
 /// Returns the `authorization` header for the calls that follow a handshake.

@@ -23,6 +23,7 @@ use super::results::{
 };
 use super::sessions::SessionState;
 use crate::encoding::convert_encoding_error;
+use crate::logins::Authorizer;
 use crate::parsing::parse_script;
 use crate::service::needs_values;
 use crate::writes::find_shadowed_names;
@@ -106,7 +107,7 @@ impl FlightHandlers {
             }
             Some((RowSource::Reattach(reattach), parameters)) => {
                 let query_id = reattach.get_query_id(&parameters)?;
-                self.service.wait_for_result(session.get_user(), query_id).await?.schema
+                self.service.wait_for_result(session.get_user(), query_id).await?.get_schema()
             }
             None => describe_listing(command)?,
         };
@@ -116,12 +117,14 @@ impl FlightHandlers {
     pub(super) async fn read_ticket(
         &self,
         (session, state): (&Session, &SessionState),
+        authorizer: &Authorizer,
         ticket: Command,
     ) -> Result<QueryResult> {
         match ticket {
             Command::TicketStatementQuery(ticket) => match parse_ticket(&ticket)? {
                 StatementTicket::Query(query_id) => {
-                    self.service.wait_for_result(session.get_user(), query_id).await
+                    let result = self.service.wait_for_result(session.get_user(), query_id).await?;
+                    Ok(authorizer.release_rows(result))
                 }
                 StatementTicket::RowCount(row_count) => Ok(create_count_result(row_count)),
             },

@@ -127,11 +127,13 @@ async fn serve_connection(
             let headers = request.headers();
             let create_session = async {
                 check?;
-                let session = access::create_session(headers, &options).await?;
-                admission.check_user(session.get_user()).map(|()| session)
+                access::create_session(headers, &options, &admission).await
             };
             match create_session.await {
-                Ok(session) => _ = request.extensions_mut().insert(session),
+                Ok((session, authorizer)) => {
+                    request.extensions_mut().insert(session);
+                    request.extensions_mut().insert(authorizer);
+                }
                 Err(error) => return convert_error(error).into_http(),
             }
             login.cancel();

@@ -21,12 +21,15 @@ use shoal_core::Result;
 use shoal_sql::Session;
 use tonic::{Request, Response, Status, Streaming};
 
-use super::access::{AUTHORIZATION, create_bearer_token, get_session};
+use super::access::{
+    AUTHORIZATION, create_bearer_token, get_authorizer, get_session, refresh_session,
+};
 use super::error::{convert_error, report_malformed, report_unsupported};
 use super::handlers::FlightHandlers;
 use super::prepared::StatementHandle;
 use super::results::stream_result;
 use super::sessions::SessionState;
+use crate::logins::Authorizer;
 
 const CREATE_PREPARED_STATEMENT: &str = "CreatePreparedStatement";
 const CLOSE_PREPARED_STATEMENT: &str = "ClosePreparedStatement";
@@ -66,26 +69,30 @@ impl FlightService for FlightHandlers {
     }
 
     async fn get_flight_info(&self, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
+        let session = refresh_session(&request).await?;
         let command = decode_command(&request.get_ref().cmd)?;
-        let info = self.start_command((get_session(&request), &get_state(&request)), command).await;
+        let info = self.start_command((&session, &get_state(&request)), command).await;
         Ok(Response::new(info.map_err(convert_error)?.with_descriptor(request.into_inner())))
     }
 
     async fn get_schema(&self, request: Request<FlightDescriptor>) -> Reply<SchemaResult> {
+        let session = refresh_session(&request).await?;
         let command = decode_command(&request.get_ref().cmd)?;
-        let schema =
-            self.describe_command((get_session(&request), &get_state(&request)), command).await;
+        let schema = self.describe_command((&session, &get_state(&request)), command).await;
         Ok(Response::new(SchemaResult { schema: schema.map_err(convert_error)? }))
     }
 
     async fn do_get(&self, request: Request<Ticket>) -> Reply<Self::DoGetStream> {
+        let session = refresh_session(&request).await?;
         let command = decode_command(&request.get_ref().ticket)?;
-        let result = self.read_ticket((get_session(&request), &get_state(&request)), command).await;
+        let client = (&session, &get_state(&request));
+        let result = self.read_ticket(client, get_authorizer(&request), command).await;
         Ok(Response::new(stream_result(result.map_err(convert_error)?)))
     }
 
     async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
         let (session, state) = (get_session(&request).clone(), get_state(&request));
+        let authorizer = get_authorizer(&request).clone();
         let mut messages = request.into_inner();
         let first = messages.message().await?.unwrap_or_default();
         if first.flight_descriptor.is_none() {
@@ -94,14 +101,13 @@ impl FlightService for FlightHandlers {
         }
         let command = decode_command(&first.flight_descriptor.clone().unwrap_or_default().cmd)?;
         let messages = stream::iter([Ok(first)]).chain(messages).boxed();
-        let metadata = run_put(self, (&session, &state), command, messages).await;
+        let metadata = run_put(self, (&session, &state), &authorizer, command, messages).await;
         Ok(send_messages([PutResult { app_metadata: metadata.map_err(convert_error)?.into() }]))
     }
 
     async fn do_action(&self, request: Request<Action>) -> Reply<Self::DoActionStream> {
-        let body =
-            run_action(self, (get_session(&request), &get_state(&request)), request.get_ref())
-                .await;
+        let session = refresh_session(&request).await?;
+        let body = run_action(self, (&session, &get_state(&request)), request.get_ref()).await;
         Ok(send_messages(body.map_err(convert_error)?.map(arrow_flight::Result::new)))
     }
 
@@ -131,10 +137,14 @@ impl FlightService for FlightHandlers {
 /// Returns the metadata of the call's only result.
 async fn run_put(
     handlers: &FlightHandlers,
-    client: (&Session, &SessionState),
+    client @ (session, state): (&Session, &SessionState),
+    authorizer: &Authorizer,
     command: Command,
     messages: Messages<FlightData>,
 ) -> Result<Vec<u8>> {
+    let run_update = async |command| {
+        handlers.run_update((&authorizer.refresh_session(session).await?, state), command).await
+    };
     let row_count = match command {
         Command::CommandPreparedStatementQuery(command) => {
             let mut handle = StatementHandle::parse(command.prepared_statement_handle)?;
@@ -147,14 +157,14 @@ async fn run_put(
             handle.bind_parameters(messages).await?;
             let prepared_statement_handle = handle.encode_to_vec().into();
             let query = CommandPreparedStatementQuery { prepared_statement_handle };
-            handlers.run_update(client, Command::CommandPreparedStatementQuery(query)).await?
+            run_update(Command::CommandPreparedStatementQuery(query)).await?
         }
         Command::CommandStatementUpdate(CommandStatementUpdate { query, transaction_id }) => {
             let query = CommandStatementQuery { query, transaction_id };
-            handlers.run_update(client, Command::CommandStatementQuery(query)).await?
+            run_update(Command::CommandStatementQuery(query)).await?
         }
         Command::CommandStatementIngest(command) => {
-            handlers.ingest_rows(client, command, messages).await?
+            handlers.ingest_rows(client, authorizer, command, messages).await?
         }
         other => return Err(report_unsupported(other.type_url())),
     };

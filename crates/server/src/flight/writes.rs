@@ -30,6 +30,7 @@ use super::rounding::round_nanoseconds;
 use super::sessions::SessionState;
 use crate::QueryRequest;
 use crate::encoding::count_values;
+use crate::logins::Authorizer;
 use crate::request_memory::CodecMemory;
 use crate::writes::{
     UPLOAD_BATCH_BYTES, UPLOAD_BATCH_VALUE_COUNT, UploadBatch, find_shadowed_names, release_upload,
@@ -58,7 +59,7 @@ impl FlightHandlers {
             _ => Some(self.service.submit(request.clone()).await?.query_id),
         };
         if let (None, Some(query_id)) = (effect, query_id) {
-            let mut result = self.service.wait_for_result(session.get_user(), query_id).await?;
+            let result = self.service.wait_for_result(session.get_user(), query_id).await?;
             return Ok(result.read_written_count().await? as u64);
         }
         let writes = self.service.get_write_service()?;
@@ -69,6 +70,7 @@ impl FlightHandlers {
     pub(super) async fn ingest_rows(
         &self,
         (session, state): (&Session, &SessionState),
+        authorizer: &Authorizer,
         command: CommandStatementIngest,
         messages: BoxStream<'static, Result<FlightData, Status>>,
     ) -> Result<u64> {
@@ -88,7 +90,11 @@ impl FlightHandlers {
             self.service.record_rejection(session, request.query.get_text(), error).await;
         }
         let upload = upload?;
-        let outcome = self.write_upload((session, state), &command, &schema, &upload).await;
+        let write = async {
+            let session = authorizer.refresh_session(session).await?;
+            self.write_upload((&session, state), &command, &schema, &upload).await
+        };
+        let outcome = write.await;
         release_upload(&*self.service, &upload, outcome.as_ref().err()).await;
         outcome
     }

@@ -19,6 +19,7 @@ use super::login::{SESSION_COOKIE, find_cookie, start_login};
 use crate::ServerOptions;
 use crate::authorization::{IMPERSONATION_HEADER, authenticate_header};
 use crate::listener::Admission;
+use crate::logins::{Authorizer, Credential, Login};
 use crate::tls::report_missing_tls;
 
 /// These need no credentials, so load balancers and scrapers may read them without TLS.
@@ -49,12 +50,14 @@ pub(super) async fn identify_user(
     let target = [IMPERSONATION_HEADER, USER_HEADER].iter().find_map(|it| get_header(headers, it));
     let provider = users.get_provider().filter(|it| it.has_web_client() && header.is_none());
     let is_page = request.uri().path() == "/";
-    let user = match (provider, find_cookie(headers, SESSION_COOKIE)) {
-        _ if let Some(user) = target.clone().filter(|_| users.is_empty()) => Ok(user),
-        _ if is_page && request.uri().query() == Some(PASSWORD_LOGIN_QUERY) => {
-            authenticate_header(&users, header).await
+    let login = match (provider, find_cookie(headers, SESSION_COOKIE)) {
+        _ if let Some(user) = target.clone().filter(|_| users.is_empty()) => {
+            Ok(Login::new(user, Credential::Anonymous))
         }
-        (Some(_), Some(cookie)) if let Some(user) = users.verify_signed_login(cookie) => Ok(user),
+        _ if is_page && request.uri().query() == Some(PASSWORD_LOGIN_QUERY) => {
+            authenticate_header(&users, header, &admission.throttle).await
+        }
+        (Some(_), Some(cookie)) if let Some(login) = users.verify_signed_login(cookie) => Ok(login),
         (Some(provider), _) if is_page => {
             return Ok(start_login(provider, &options, headers).await?);
         }
@@ -64,15 +67,16 @@ pub(super) async fn identify_user(
                 Error::new(ErrorKind::InvalidPassword, "The login has expired. Reload this page.");
             return Err(ApiError { status: StatusCode::FORBIDDEN, error });
         }
-        _ => authenticate_header(&users, header).await,
+        _ => authenticate_header(&users, header, &admission.throttle).await,
     };
-    if is_page && user.as_ref().is_err_and(|error| error.kind == ErrorKind::InvalidPassword) {
+    if is_page && login.as_ref().is_err_and(|error| error.kind == ErrorKind::InvalidPassword) {
         let challenge = [(header::WWW_AUTHENTICATE, BASIC_CHALLENGE)];
         return Ok((StatusCode::UNAUTHORIZED, challenge, LOGIN_ERROR_TEXT).into_response());
     }
-    let user = users.select_user(user?, target).await?;
-    admission.check_user(&user)?;
-    request.extensions_mut().insert(User(user));
+    let login = users.select_user(login?, target).await?;
+    admission.check_user(&login.user)?;
+    request.extensions_mut().insert(User(login.user.clone()));
+    request.extensions_mut().insert(Authorizer::new(&options.users, login));
     request.extensions_mut().insert(options);
     Ok(next.run(request).await)
 }

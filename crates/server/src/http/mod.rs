@@ -181,13 +181,14 @@ async fn get_readiness(
 async fn get_metrics(
     State(service): Service,
     Extension(options): Extension<ServerOptions>,
+    Extension(admission): Extension<Admission>,
     headers: HeaderMap,
 ) -> impl IntoResponse {
     let (users, mut text) = (options.users.load_full(), service.render_metrics());
     let may_see_all = async {
         let header = headers.get(header::AUTHORIZATION)?.as_bytes();
-        let user = authenticate_header(&users, Some(header)).await.ok()?;
-        users.get_grants(&user).check_statistics("metrics").ok()
+        let login = authenticate_header(&users, Some(header), &admission.throttle).await.ok()?;
+        users.get_grants(&login.user).check_statistics("metrics").ok()
     };
     // On a quiet node, any count of work tells which files a condition pruned by the bounds of hidden rows.
     if users.has_policies() && may_see_all.await.is_none() {

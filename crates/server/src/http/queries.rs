@@ -8,6 +8,7 @@ use axum::http::{HeaderMap, StatusCode, Version, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
+use futures::TryFutureExt;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use shoal_core::{Error, ErrorKind, QueryState, QueryStatus, WorkloadClass};
@@ -17,6 +18,7 @@ use super::access::User;
 use super::error::{ApiError, format_error};
 use super::results::{ResultFormat, stream_result};
 use super::{DATABASE, MAX_BODY_BYTES, Service};
+use crate::logins::Authorizer;
 use crate::parsing::parse_script;
 use crate::request_body::run_with_charged_body;
 use crate::{QueryRequest, QueryService, ServerOptions};
@@ -40,9 +42,11 @@ impl Submission {
         &self,
         service: &dyn QueryService,
         options: &ServerOptions,
-        user: &str,
+        authorizer: &Authorizer,
     ) -> Result<Session, ApiError> {
-        let mut session = options.create_session(user, DATABASE);
+        // The body may have arrived long after the headers.
+        authorizer.check_revocation().await?;
+        let mut session = options.create_session(&authorizer.get_login().user, DATABASE);
         match self.apply_settings(&mut session) {
             Ok(()) => Ok(session),
             Err(error) => Err(self.record_rejection(service, &session, error).await),
@@ -87,12 +91,12 @@ pub(super) async fn charge_body(
 
 pub(super) async fn submit_query(
     State(service): Service,
-    Extension(User(user)): Extension<User>,
+    Extension(authorizer): Extension<Authorizer>,
     Extension(options): Extension<ServerOptions>,
     submission: Result<Json<Submission>, JsonRejection>,
 ) -> Result<impl IntoResponse, ApiError> {
     let Json(submission) = submission?;
-    let session = submission.create_session(&*service, &options, &user).await?;
+    let session = submission.create_session(&*service, &options, &authorizer).await?;
     if submission.idempotency_key.as_ref().is_some_and(|key| key.len() > MAX_IDEMPOTENCY_KEY_BYTES)
     {
         let message = format!("idempotency_key is longer than {MAX_IDEMPOTENCY_KEY_BYTES} bytes");
@@ -105,7 +109,7 @@ pub(super) async fn submit_query(
             service.submit(submission.create_request(session, query)).await?
         }
         Some(Statement::Reattach(reattach)) => {
-            service.get_status(&user, reattach.get_query_id(&[])?).await?
+            service.get_status(session.get_user(), reattach.get_query_id(&[])?).await?
         }
         _ => {
             return Err(submission
@@ -120,12 +124,12 @@ pub(super) async fn submit_query(
 /// Replies with the text of `EXPLAIN`, and accepts no query.
 pub(super) async fn explain_query(
     State(service): Service,
-    Extension(User(user)): Extension<User>,
+    Extension(authorizer): Extension<Authorizer>,
     Extension(options): Extension<ServerOptions>,
     submission: Result<Json<Submission>, JsonRejection>,
 ) -> Result<String, ApiError> {
     let Json(submission) = submission?;
-    let session = submission.create_session(&*service, &options, &user).await?;
+    let session = submission.create_session(&*service, &options, &authorizer).await?;
     let script = parse_script(&*service, &session, &submission.sql).await?;
     let Some(Statement::Query(query)) = script.get_only_statement() else {
         return Err(submission
@@ -158,6 +162,7 @@ pub(super) async fn cancel_query(
 pub(super) async fn get_result(
     State(service): Service,
     Extension(User(user)): Extension<User>,
+    Extension(authorizer): Extension<Authorizer>,
     Path(id): Path<String>,
     version: Version,
     headers: HeaderMap,
@@ -165,7 +170,9 @@ pub(super) async fn get_result(
     let format = ResultFormat::negotiate(&headers)?;
     let id = id.parse()?;
     let memory = service.get_request_memory().open_codec(&user);
-    Ok(stream_result(|| service.wait_for_result(&user, id), format, version, &memory).await?)
+    let open_result =
+        || service.wait_for_result(&user, id).map_ok(|it| authorizer.release_rows(it));
+    Ok(stream_result(open_result, format, version, &memory).await?)
 }
 
 fn format_status(status: &QueryStatus) -> Json<Value> {

@@ -17,7 +17,8 @@ use self::keys::KeySet;
 pub(crate) use self::tokens::MAX_TOKEN_BYTES;
 use self::tokens::SignedToken;
 use crate::external_users::{ExternalOptions, ExternalUsers};
-use crate::users::{Login, report_failed_authentication};
+use crate::logins::{Credential, Login};
+use crate::users::report_failed_authentication;
 
 /// The user name with which a client sends a token as its password.
 pub(crate) const OIDC_USER: &str = "oidc";
@@ -106,7 +107,7 @@ impl Provider {
         };
         let user =
             self.users.format_name(claims.get("sub")?.as_str()?, is_member, find_attribute)?;
-        Some(Login { user, expires_at: Some(expires_at) })
+        Some(Login::new(user, Credential::ProviderToken { expires_at }))
     }
 
     /// Returns OAUTHBEARER's error, which tells a client where to get a token (RFC 7628).

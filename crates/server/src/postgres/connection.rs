@@ -11,7 +11,7 @@ use pgwire::messages::response::{
     CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
 };
 use pgwire::messages::startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey};
-use shoal_core::{Error, ErrorKind, QueryId, Result};
+use shoal_core::{Error, ErrorKind, QueryId, RequiredGrants, Result};
 use shoal_pgcatalog::CancelSignal;
 use shoal_sql::{Session, Setting, Statement};
 
@@ -55,6 +55,8 @@ pub(super) struct Connection {
     pub(super) corrected_schema: Option<(String, SchemaRef)>,
     /// The query whose saved result the current statement reads.
     pub(super) result_query_id: Option<QueryId>,
+    /// What a reader of that result needs.
+    pub(super) result_grants: Option<Arc<RequiredGrants>>,
     pub(super) memory: SessionMemory,
     /// Covers the current message, if that is large.
     pub(super) message_permit: Option<Permit>,
@@ -91,6 +93,7 @@ impl Connection {
             portals: HashMap::new(),
             corrected_schema: None,
             result_query_id: None,
+            result_grants: None,
             reported_settings: Vec::new(),
         }
     }
@@ -109,10 +112,14 @@ impl Connection {
             true => self.start_exchange(&mut closer).await?,
             false => self.continue_exchange().await?,
         } {
-            // These only end a statement that has run, whose write may have committed.
-            if !matches!(request, Request::Sync(_) | Request::Flush(_))
-                && let Err(error) = self.users.check_user(self.transaction.get_session().get_user())
-            {
+            let login = match request {
+                // These only end a statement that has run, whose write may have committed.
+                Request::Sync(_) | Request::Flush(_) | Request::Terminate(_) => Ok(()),
+                _ if is_discarding => Ok(()),
+                _ => self.users.check_request().await,
+            };
+            if let Err(error @ Error { kind: ErrorKind::InvalidPassword, .. }) = login {
+                let error = self.add_committed_writes(error);
                 return self.wire.close_with_error(&error).await;
             }
             ends_exchange = match request {
@@ -125,7 +132,7 @@ impl Connection {
                 Request::Query(_) => true,
                 _ => false,
             };
-            let mut result = match check {
+            let mut result = match login.and(check) {
                 Ok(()) => self.handle_request(request).await,
                 Err(error) => Err(error.into()),
             };
@@ -264,6 +271,7 @@ impl Connection {
         };
         self.run_simple_statement(first).await?;
         for sql in rest {
+            self.users.authorizer.check_revocation().await?;
             if let (Some(statement), _) = self.parse_script(&sql).await? {
                 self.run_simple_statement(statement).await?;
             }

@@ -18,6 +18,7 @@ use super::statements::{Outcome, run_interruptibly};
 use super::stored_statement::StoredStatement;
 use super::wire::Failure;
 use crate::QueryResult;
+use crate::logins::RowGuard;
 
 /// The largest result that counts as no transfer. A cursor or a named portal may keep one.
 pub(super) const SMALL_RESULT_BYTES: usize = 32 << 10;
@@ -29,6 +30,8 @@ pub(super) struct Cursor {
     /// `None` if the rows are no saved result.
     query_id: Option<QueryId>,
     position: Arc<Mutex<Position>>,
+    /// It also covers the rows that `position` has already taken from the result.
+    guard: RowGuard,
 }
 
 struct Position {
@@ -71,15 +74,6 @@ impl Drop for FetchGuard {
 }
 
 impl Cursor {
-    pub(super) fn new(
-        QueryResult { schema, batches }: QueryResult,
-        query_id: Option<QueryId>,
-    ) -> Self {
-        let remainder = RecordBatch::new_empty(schema.clone());
-        let position = Position { batches: Some(batches.peekable()), remainder };
-        Self { schema, query_id, position: Arc::new(Mutex::new(position)) }
-    }
-
     /// Returns the query of a saved result that has not been read to its end.
     pub(super) fn get_unread_query_id(&self) -> Option<QueryId> {
         self.query_id.filter(|_| !self.position.try_lock().is_ok_and(|it| it.batches.is_none()))
@@ -97,11 +91,26 @@ impl Cursor {
         let batches = batches.inspect(move |_| {
             let _held_until_the_stream_drops = &guard;
         });
-        QueryResult { schema: self.schema.clone(), batches: batches.boxed() }
+        let rows = QueryResult { schema: self.schema.clone(), batches: batches.boxed() };
+        self.guard.clone().guard_rows(rows)
     }
 }
 
 impl Connection {
+    /// Returns a cursor before the first row of the current statement's result.
+    pub(super) fn create_cursor(&self, QueryResult { schema, batches }: QueryResult) -> Cursor {
+        let remainder = RecordBatch::new_empty(schema.clone());
+        let position = Position { batches: Some(batches.peekable()), remainder };
+        Cursor {
+            schema,
+            query_id: self.result_query_id,
+            position: Arc::new(Mutex::new(position)),
+            guard: self
+                .users
+                .create_guard(self.result_grants.clone(), self.transaction.get_session()),
+        }
+    }
+
     pub(super) async fn run_cursor_command(
         &mut self,
         command: CursorCommand,
@@ -115,7 +124,7 @@ impl Connection {
                 let portal = Portal {
                     statement: Some(StoredStatement::for_cursor()),
                     _permit,
-                    state: PortalState::Open(Cursor::new(result, self.result_query_id)),
+                    state: PortalState::Open(self.create_cursor(result)),
                     lifetime: if is_held {
                         Lifetime::SessionIfCommitted
                     } else {

@@ -35,7 +35,6 @@ use tokio::net::{TcpListener, TcpStream};
 
 use self::closing::SessionCloser;
 use self::connection::Connection;
-use self::user_watcher::UserWatcher;
 use crate::drain::CloseSignal;
 use crate::listener::{Admission, accept_connections};
 use crate::{QueryService, ServerOptions};
@@ -59,10 +58,8 @@ async fn serve_connection(
     service: Arc<dyn QueryService>,
     options: ServerOptions,
 ) -> io::Result<()> {
-    let mut users = UserWatcher::new(options.users.clone());
     match startup::start_session(stream, admission, service.get_backends(), &options).await? {
-        Some((wire, startup::Login { session, expires_at })) => {
-            users.expires_at = expires_at;
+        Some((wire, startup::Login { session, users })) => {
             let cancel = service.get_backends().clone().register_connection(session.get_user());
             Connection::new(wire, session, users, service, cancel)
                 .run(SessionCloser::new(close))

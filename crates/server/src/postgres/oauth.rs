@@ -4,8 +4,9 @@ use pgwire::messages::startup::Authentication;
 
 use super::scram::read_response;
 use super::wire::{Failure, Wire, create_protocol_error};
+use crate::logins::Login;
 use crate::oidc::{MAX_TOKEN_BYTES, OAUTH_USER, Provider};
-use crate::users::{Login, report_failed_login};
+use crate::users::report_failed_login;
 
 const MECHANISM: &str = "OAUTHBEARER";
 const FIELD_SEPARATOR: char = '\x01';

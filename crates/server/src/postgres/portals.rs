@@ -200,7 +200,7 @@ impl Connection {
             Outcome::Rows(result) => result,
         };
         self.check_columns(statement, described, &result.schema)?;
-        let cursor = Cursor::new(result, self.result_query_id);
+        let cursor = self.create_cursor(result);
         self.get_portal(name)?.state = PortalState::Open(cursor.clone());
         Ok(Some(cursor))
     }

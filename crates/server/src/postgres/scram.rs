@@ -8,6 +8,7 @@ use pgwire::messages::startup::{Authentication, PasswordMessageFamily};
 use shoal_core::Error;
 
 use super::wire::{Failure, Wire, create_protocol_error};
+use crate::login_throttle::LoginThrottle;
 use crate::users::report_failed_login;
 use crate::{PasswordHash, Tls};
 
@@ -21,6 +22,7 @@ pub(super) async fn authenticate_client(
     tls: Option<&Tls>,
     user: &str,
     password_hash: PasswordHash,
+    throttle: &LoginThrottle,
 ) -> Result<(), Failure> {
     let convert_error = |error| match error {
         PgWireError::InvalidPassword(_) => report_failed_login(user),
@@ -47,8 +49,9 @@ pub(super) async fn authenticate_client(
         .await?
         .into_sasl_response()
         .map_err(convert_error)?;
-    let server_final =
-        exchange.on_client_final_message(&client_final.data).map_err(convert_error)?;
+    let verification =
+        async { exchange.on_client_final_message(&client_final.data).map_err(convert_error) };
+    let server_final = throttle.throttle_attempt(user, None, verification).await?;
     Ok(wire.write_message(Authentication::SASLFinal(server_final.into()))?)
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures::StreamExt;
 use pgwire::api::auth::protocol_negotiation;
@@ -18,11 +18,14 @@ use tokio::time::timeout;
 
 use super::oauth::authenticate_bearer;
 use super::scram::{authenticate_client, read_response};
+use super::user_watcher::UserWatcher;
 use super::wire::{Failure, Wire, create_protocol_error};
+use crate::authorization::authenticate_password;
 use crate::listener::Admission;
+use crate::login_throttle::LoginThrottle;
 use crate::oidc::{MAX_TOKEN_BYTES, OAUTH_USER};
 use crate::tls::report_missing_tls;
-use crate::{ServerOptions, Tls, Users, users};
+use crate::{ServerOptions, Tls, Users, logins};
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -31,8 +34,7 @@ const ROLE_OPTION: &str = "role";
 
 pub(super) struct Login {
     pub(super) session: Session,
-    /// When the token expires that the client logged in with.
-    pub(super) expires_at: Option<SystemTime>,
+    pub(super) users: UserWatcher,
 }
 
 /// Returns `None` if the connection was refused or carried a `CancelRequest`, which is served
@@ -96,20 +98,20 @@ async fn log_in(
         .ok_or_else(|| create_protocol_error("the start-up message has no user"))?;
     let users = server_options.users.load_full();
     let database = get_name("database").unwrap_or(user);
-    let users::Login { user, expires_at } = authenticate_user(wire, tls, &users, user).await?;
+    let login = authenticate_user(wire, tls, &users, user, &admission.throttle).await?;
     let mut settings = parse_options(parameters.get("options").map_or("", String::as_str))?;
     settings.extend(parameters.clone().into_iter().filter(|(name, _)| {
         !matches!(name.as_str(), "user" | "database" | "options") && !name.starts_with("_pq_.")
     }));
     let roles = settings.extract_if(.., |(name, _)| name.eq_ignore_ascii_case(ROLE_OPTION));
     let role = roles.last().map(|(_, role)| role);
-    let user = users.select_user(user, role).await?;
-    admission.check_user(&user)?;
-    let mut session = server_options.create_session(&user, database);
+    let login = users.select_user(login, role).await?;
+    admission.check_user(&login.user)?;
+    let mut session = users.create_session(&login.user, database);
     for (name, value) in &settings {
         session.set_default(name, value)?;
     }
-    Ok(Login { session, expires_at })
+    Ok(Login { session, users: UserWatcher::new(&server_options.users, users, login) })
 }
 
 /// The server chooses the method before the client has said more than its `name`.
@@ -118,7 +120,8 @@ async fn authenticate_user(
     tls: Option<&Tls>,
     users: &Users,
     name: &str,
-) -> Result<users::Login, Failure> {
+    throttle: &LoginThrottle,
+) -> Result<logins::Login, Failure> {
     if let Some(provider) = users.get_provider().filter(|_| name == OAUTH_USER) {
         return authenticate_bearer(wire, provider).await;
     }
@@ -126,12 +129,12 @@ async fn authenticate_user(
         wire.write_message(Authentication::CleartextPassword)?;
         let response = read_response(wire, MAX_TOKEN_BYTES).await?.into_password();
         let password = response.map(|it| it.password).unwrap_or_default();
-        return Ok(users.verify_password(name, &password).await?);
+        return Ok(authenticate_password(users, name, &password, throttle).await?);
     }
     if !users.is_empty() {
-        authenticate_client(wire, tls, name, users.get_password_hash(name)).await?;
+        authenticate_client(wire, tls, name, users.get_password_hash(name), throttle).await?;
     }
-    Ok(users::Login { user: name.to_owned(), expires_at: None })
+    Ok(users.create_password_login(name))
 }
 
 /// Parses `-c name=value`, `-cname=value` and `--name=value`.

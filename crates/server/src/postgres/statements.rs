@@ -89,7 +89,7 @@ impl Connection {
         self.transaction.check_statement(Some(&statement))?;
         self.end_batch(Some(&statement)).await?;
         self.transaction.start_statement(statement.get_query().is_some());
-        self.result_query_id = None;
+        (self.result_query_id, self.result_grants) = (None, None);
         self.resolve_temporary_names(&statement).await?;
         let tag = match statement {
             Statement::Query(query) if query.get_write().is_some() => {
@@ -323,7 +323,11 @@ impl Connection {
         let mut result = pin!(self.service.wait_for_result(user, id));
         loop {
             tokio::select! {
-                result = &mut result => return Ok(result?),
+                result = &mut result => {
+                    let result = result?;
+                    self.result_grants = result.get_required_grants();
+                    return Ok(self.users.authorizer.release_rows(result));
+                }
                 error = self.wire.wait_for_disconnect() => return Err(error.into()),
                 () = self.cancel.wait_for_request() => {
                     self.is_exchange_cancelled = true;

@@ -1,43 +1,40 @@
 //! Applies reloaded users to an open session.
 
-use std::sync::Arc;
-use std::time::SystemTime;
+use std::sync::{Arc, Weak};
 
 use arc_swap::ArcSwap;
-use shoal_core::{Error, ErrorKind, Result};
+use shoal_core::{RequiredGrants, Result};
+use shoal_sql::Session;
 
 use super::transaction::Transaction;
 use crate::Users;
+use crate::logins::{Authorizer, Login, RowGuard};
+use crate::users::report_removed_user;
 
 pub(super) struct UserWatcher {
+    pub(super) authorizer: Authorizer,
     current: Arc<ArcSwap<Users>>,
     /// The version that the session reflects, or an older one.
     applied: Arc<Users>,
-    /// The account that logged in, from the session's first message.
+    /// The account that logged in.
     account_id: Option<u64>,
-    /// When the session's token expires.
-    pub(super) expires_at: Option<SystemTime>,
 }
 
 impl UserWatcher {
-    /// Call it before the session is created, so that no reload is missed.
-    pub(super) fn new(current: Arc<ArcSwap<Users>>) -> Self {
-        Self { applied: current.load_full(), current, account_id: None, expires_at: None }
+    /// `applied` is the version that accepted `login`.
+    pub(super) fn new(current: &Arc<ArcSwap<Users>>, applied: Arc<Users>, login: Login) -> Self {
+        let account_id = applied.get_account_id(&login.user);
+        let authorizer = Authorizer::new(current, login);
+        Self { authorizer, current: Arc::clone(current), applied, account_id }
     }
 
-    /// Fails once `user` has been removed, even if a new user has that name, or its token has expired.
-    pub(super) fn check_user(&mut self, user: &str) -> Result<()> {
-        if self.expires_at.is_some_and(|time| time <= SystemTime::now()) {
-            return Err(Error::new(ErrorKind::InvalidPassword, "the session's token has expired"));
+    /// Like [`Authorizer::check_request`], but it also fails if a new user has the same credentials.
+    pub(super) async fn check_request(&self) -> Result<()> {
+        let user = &self.authorizer.get_login().user;
+        if self.current.load().get_account_id(user) != self.account_id {
+            return Err(report_removed_user(user));
         }
-        let current = self.current.load();
-        let id = current.get_account_id(user);
-        // A user who was added during the login is not in `applied`.
-        self.account_id = self.account_id.or_else(|| self.applied.get_account_id(user)).or(id);
-        if current.is_empty() || id.is_some() && id == self.account_id {
-            return Ok(());
-        }
-        Err(Error::new(ErrorKind::InvalidPassword, format!("user {user:?} has been removed")))
+        self.authorizer.check_request().await
     }
 
     pub(super) fn apply_changes(&mut self, transaction: &mut Transaction) {
@@ -48,5 +45,19 @@ impl UserWatcher {
             transaction.update_sessions(|session| current.update_session(session, &self.applied));
             self.applied = current;
         }
+    }
+
+    /// Rows without `required_grants`, such as a listing or a plan, need all the rights that `session` has.
+    pub(super) fn create_guard(
+        &self,
+        required_grants: Option<Arc<RequiredGrants>>,
+        session: &Session,
+    ) -> RowGuard {
+        let Some(required) = required_grants else {
+            let required =
+                session.get_grants().to_required().with_policies_of(session.get_grants());
+            return self.authorizer.create_guard(required.into(), Arc::downgrade(&self.applied));
+        };
+        self.authorizer.create_guard(required, Weak::new())
     }
 }

@@ -16,7 +16,8 @@ use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, NodeId, QueryId, QueryState, QueryStatus, Result};
 use shoal_pgcatalog::{Backends, SystemCatalog};
 use shoal_server::{
-    QueryRequest, QueryResult, QueryService, ServerOptions, serve_http, serve_postgres,
+    GuardedResult, QueryRequest, QueryResult, QueryService, ServerOptions, serve_http,
+    serve_postgres,
 };
 use shoal_sql::{
     Description, Query, Relation, Session, SqlPlanner, TableName, TableResolver, convert_error,
@@ -148,7 +149,7 @@ impl QueryService for TestService {
         Ok(QueryStatus { query_id: id, state, driver: NodeId(7), snapshots, manifest_url: None })
     }
 
-    async fn wait_for_result(&self, _user: &str, id: QueryId) -> Result<QueryResult> {
+    async fn wait_for_result(&self, _user: &str, id: QueryId) -> Result<GuardedResult> {
         let record = self.find_record(id)?;
         let mut states = record.state.subscribe();
         let state = states.wait_for(|state| *state != QueryState::Running).await.unwrap().clone();
@@ -166,7 +167,8 @@ impl QueryService for TestService {
         } else {
             batches.boxed()
         };
-        Ok(QueryResult { schema: record.schema.clone(), batches })
+        let rows = QueryResult { schema: record.schema.clone(), batches };
+        Ok(GuardedResult::new(rows, Some(Default::default())))
     }
 
     async fn cancel(&self, user: &str, id: QueryId) -> Result<QueryStatus> {

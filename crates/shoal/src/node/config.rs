@@ -1,5 +1,6 @@
 //! The file of `shoal node --config`.
 
+use std::net::SocketAddr;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -14,7 +15,7 @@ use super::catalogs::{CatalogConfig, parse_catalog_config};
 use super::document::{Entry, parse_document};
 use super::single_sign_on::{parse_ldap, parse_oidc};
 use super::source_files::SourceFiles;
-use super::users::{parse_groups, parse_users};
+use super::users::{choose_highest_class, parse_groups, parse_users};
 
 #[derive(Debug, Default)]
 pub(super) struct Config {
@@ -29,14 +30,25 @@ pub(super) struct Config {
 }
 
 /// Adds each file that it tries to read to `files`, also if it fails.
-pub(super) fn read_config(path: &Path, files: &mut SourceFiles) -> Result<Config> {
+pub(super) fn read_config(
+    path: &Path,
+    client_addresses: &[SocketAddr],
+    files: &mut SourceFiles,
+) -> Result<Config> {
     let directory = path.parent().unwrap_or(path);
-    let mut read = || parse_config(str::from_utf8(&files.read_file(path)?)?, directory, files);
+    let mut read = || {
+        parse_config(str::from_utf8(&files.read_file(path)?)?, directory, client_addresses, files)
+    };
     read().with_context(|| format!("cannot load --config {}", path.display()))
 }
 
 /// File names in `text` are relative to `directory`.
-fn parse_config(text: &str, directory: &Path, files: &mut SourceFiles) -> Result<Config> {
+fn parse_config(
+    text: &str,
+    directory: &Path,
+    client_addresses: &[SocketAddr],
+    files: &mut SourceFiles,
+) -> Result<Config> {
     let document = parse_document(text)?;
     let [
         peer_secret,
@@ -73,8 +85,10 @@ fn parse_config(text: &str, directory: &Path, files: &mut SourceFiles) -> Result
         users: Users::new(peer_secret.parse_string(anyhow::Ok)?),
         limits: parse_classes(&classes)?,
     };
-    let groups = parse_groups(&groups)?;
-    parse_users(&users, &groups, &mut config)?;
+    let is_exposed = config.is_tls_terminated_by_proxy
+        || client_addresses.iter().any(|it| !it.ip().is_loopback());
+    let groups = parse_groups(&groups, choose_highest_class(&users, &groups, is_exposed)?)?;
+    parse_users(&users, &groups, is_exposed, &mut config)?;
     if oidc.is_present() {
         parse_oidc(&oidc, &groups, &mut config.users)?;
     }
@@ -140,7 +154,7 @@ mod tests {
     use super::*;
 
     fn parse(text: &str) -> Result<Config> {
-        parse_config(text, Path::new(env!("CARGO_MANIFEST_DIR")), &mut SourceFiles::default())
+        parse_config(text, Path::new(env!("CARGO_MANIFEST_DIR")), &[], &mut SourceFiles::default())
     }
 
     const EXAMPLE: &str = "
@@ -187,6 +201,25 @@ mod tests {
         let limits = config.limits.users[&shoal_core::derive_name_id("maria")];
         assert_eq!((limits.memory_bytes, limits.spill_bytes), (Some(3072), Some(2048)));
         assert_eq!(maria.get_count_limits()[0].max_count, 2);
+    }
+
+    #[test]
+    fn dashboard_class_needs_its_key_once_any_has_it_or_the_node_is_exposed() {
+        let users = "
+            users.maria = { password = 'a', tables = [] }
+            users.dashboard = { password = 'a', tables = [] }
+            users.root = { password = 'a', admin = true }";
+        for (line, expected) in [
+            ("", true),
+            ("tls_terminated_by_proxy = true", false),
+            ("groups.portal.workload_class = 'dashboard'", false),
+            ("users.omar = { password = 'a', tables = [], workload_class = 'analyst' }", false),
+        ] {
+            let users = parse(&format!("{line}{users}")).unwrap().users;
+            let checks = ["maria", "dashboard", "root"]
+                .map(|it| users.get_grants(it).check_workload_class(WorkloadClass::Dashboard));
+            assert_eq!(checks.map(|it| it.is_ok()), [expected, true, true], "{line}");
+        }
     }
 
     #[test]

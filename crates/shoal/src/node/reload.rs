@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use arc_swap::ArcSwap;
 use shoal_catalog::Catalog;
-use shoal_core::LimitPolicy;
+use shoal_core::{Error, ErrorKind, LimitPolicy};
 use shoal_node::{Node, NodeOptions, check_encryption, check_peer_secret};
 use shoal_server::ServerOptions;
 use tokio::signal::unix::Signal;
@@ -72,7 +72,7 @@ impl ConfigReloader {
     /// After an error, nothing has changed.
     async fn reload_config(&mut self, node: &Node) {
         self.files = SourceFiles::default();
-        let config = read_config(&self.path, &mut self.files);
+        let config = read_config(&self.path, &self.client_ports.map(|it| it.1), &mut self.files);
         let result = async { self.apply_config(config?, node).await }.await;
         match &result {
             Ok(()) => {
@@ -86,7 +86,7 @@ impl ConfigReloader {
         set_failure_gauge(result.is_err());
     }
 
-    async fn apply_config(&self, config: Config, node: &Node) -> Result<()> {
+    async fn apply_config(&mut self, config: Config, node: &Node) -> Result<()> {
         // These options take effect at the next start, which they must not prevent.
         self.catalogs
             .create_definitions(&config.catalogs)?
@@ -108,7 +108,13 @@ impl ConfigReloader {
                 config.tls.is_some() || config.is_tls_terminated_by_proxy,
             )?;
         }
-        node.set_grant_mode(config.grant_mode).await?;
+        if let Err(error) = node.set_grant_mode(config.grant_mode).await {
+            // Any other error is the ledger's, so the same files are tried again.
+            if !matches!(error, Error { kind: ErrorKind::InvalidParameter, .. }) {
+                self.files.forget_versions();
+            }
+            return Err(error.into());
+        }
         if let Some((current, tls)) = self.server.tls.as_ref().zip(config.tls) {
             current.store(Arc::new(tls));
         }

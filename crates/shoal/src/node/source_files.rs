@@ -25,6 +25,11 @@ impl SourceFiles {
         content
     }
 
+    /// Makes the files count as changed.
+    pub(super) fn forget_versions(&mut self) {
+        self.0.iter_mut().for_each(|(_, version)| *version = None);
+    }
+
     /// Returns the same paths with their current versions.
     pub(super) fn read_versions(&self) -> Self {
         Self(self.0.iter().map(|(path, _)| (path.clone(), read_version(path))).collect())

@@ -124,9 +124,15 @@ impl Permissions {
     }
 
     /// Without `tables`, the user reads every table.
-    fn into_rights(self, name: &str) -> UserRights {
-        let highest_class = self.workload_class.unwrap_or(WorkloadClass::Dashboard);
+    fn into_rights(self, name: &str, default_highest_class: WorkloadClass) -> UserRights {
         let is_admin = self.is_admin == Some(true);
+        let highest_class = match self.workload_class {
+            Some(class) => class,
+            None if is_admin || name == WorkloadClass::Dashboard.get_name() => {
+                WorkloadClass::Dashboard
+            }
+            None => default_highest_class,
+        };
         // An admin reads every result, which would lift the policies.
         let grants = match self.tables {
             _ if is_admin && !self.policies.has_tables() => Grants::create_admin(highest_class),
@@ -149,11 +155,34 @@ impl Permissions {
     }
 }
 
-/// The groups, by name.
-pub(super) type Groups<'a> = HashMap<&'a str, Permissions>;
+/// What users inherit.
+pub(super) struct Groups<'a> {
+    by_name: HashMap<&'a str, Permissions>,
+    /// The highest class of a user without `workload_class`.
+    default_highest_class: WorkloadClass,
+}
+
+/// Returns the highest class of a user without `workload_class`. A forgotten key must not let an analyst's
+/// queries preempt dashboards. `is_exposed` tells whether other machines can reach a client port.
+pub(super) fn choose_highest_class(
+    users: &Entry,
+    groups: &Entry,
+    is_exposed: bool,
+) -> Result<WorkloadClass> {
+    let mut is_restricted = is_exposed;
+    for (_, entry) in users.list_entries()?.into_iter().chain(groups.list_entries()?) {
+        is_restricted |= entry.list_entries()?.iter().any(|(key, _)| *key == "workload_class");
+    }
+    Ok(if is_restricted { WorkloadClass::Analyst } else { WorkloadClass::Dashboard })
+}
 
 /// Adds each entry of `users` to `config`.
-pub(super) fn parse_users(users: &Entry, groups: &Groups, config: &mut Config) -> Result<()> {
+pub(super) fn parse_users(
+    users: &Entry,
+    Groups { by_name: groups, default_highest_class }: &Groups,
+    is_exposed: bool,
+    config: &mut Config,
+) -> Result<()> {
     let group_names = Vec::from_iter(groups.keys().copied());
     let mut impersonated_groups =
         Vec::from_iter(groups.values().flat_map(|it| it.impersonated_groups.clone()).flatten());
@@ -192,13 +221,18 @@ pub(super) fn parse_users(users: &Entry, groups: &Groups, config: &mut Config) -
                 .groups
                 .iter()
                 .any(|it| impersonated_groups.contains(it)),
-            rights: permissions.into_rights(name),
+            rights: permissions.into_rights(name, *default_highest_class),
         };
         config.users.add_user(name, options).map_err(|error| user.create_error(error))?;
     }
     config.users.set_all_policies(all_policies);
     config.grant_mode = match (has_grants, missing_tables) {
         (false, None) => GrantMode::Unused,
+        (false, Some(tables)) if is_exposed => {
+            let message = "missing key, which a client port beyond loopback or behind a proxy requires; \
+                [\"*\"] is every table";
+            bail!(tables.create_error(message));
+        }
         (false, Some(_)) => GrantMode::Implicit,
         (true, None) => GrantMode::Explicit,
         // Where grants are in use, a forgotten key must not open every table.
@@ -214,7 +248,7 @@ pub(super) fn parse_users(users: &Entry, groups: &Groups, config: &mut Config) -
 pub(super) fn parse_external_users(
     names: &Entry,
     attributes: &Entry,
-    groups: &Groups,
+    &Groups { by_name: ref groups, default_highest_class }: &Groups,
 ) -> Result<ExternalOptions> {
     let names = parse_group_names(names, &Vec::from_iter(groups.keys().copied()))?
         .ok_or_else(|| names.create_error("missing key"))?;
@@ -228,7 +262,9 @@ pub(super) fn parse_external_users(
                 Permissions { tables: Some(Vec::new()), ..Permissions::default() };
             permissions.policies.attributes = identity.attributes;
             let memberships = identity.groups.iter().map(|group| &groups[group]);
-            memberships.fold(permissions, Permissions::inherit_group).into_rights(name)
+            memberships
+                .fold(permissions, Permissions::inherit_group)
+                .into_rights(name, default_highest_class)
         }),
     })
 }
@@ -238,10 +274,14 @@ fn parse_group_names(entry: &Entry, known_names: &[&str]) -> Result<Option<Vec<S
         .parse_strings(|it| known_names.contains(&it).then(|| it.to_owned()).ok_or("no such group"))
 }
 
-pub(super) fn parse_groups<'a>(groups: &Entry<'a>) -> Result<Groups<'a>> {
+pub(super) fn parse_groups<'a>(
+    groups: &Entry<'a>,
+    default_highest_class: WorkloadClass,
+) -> Result<Groups<'a>> {
     let entries = groups.list_entries()?;
     let names = Vec::from_iter(entries.iter().map(|(name, _)| *name));
-    entries.iter().map(|(name, group)| Ok((*name, parse_group(name, group, &names)?))).collect()
+    let groups = entries.iter().map(|(name, group)| Ok((*name, parse_group(name, group, &names)?)));
+    Ok(Groups { by_name: groups.collect::<Result<_>>()?, default_highest_class })
 }
 
 fn parse_group(name: &str, group: &Entry, group_names: &[&str]) -> Result<Permissions> {

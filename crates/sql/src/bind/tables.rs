@@ -76,12 +76,12 @@ impl Binder<'_> {
             let message = format!("table \"{reference}\" does not exist");
             return Err(wrap_error(ErrorKind::UndefinedTable, message));
         };
-        // Plans compare their tables only by name.
-        let scan_name = match &name.version {
-            TableVersion::Current => name.name.clone(),
-            version => format!("{}@{version:?}", name.name),
+        // Plans compare their tables only by name. No table's own name has a third part.
+        let (namespace, table_name) = (name.namespace.as_str(), name.name.as_str());
+        let scan_name = match (&name.version, sources.unpinned_tables.contains(reference)) {
+            (TableVersion::Current, false) => TableReference::partial(namespace, table_name),
+            state => TableReference::full(format!("{state:?}"), namespace, table_name),
         };
-        let scan_name = TableReference::partial(name.namespace.as_str(), scan_name);
         let plan = LogicalPlanBuilder::scan(scan_name, provider_as_source(table.clone()), None)?;
         let columns = plan.schema().iter().map(|column @ (_, field)| {
             let value = Bound { expr: Expr::from(column), sql_type: SqlType::from_field(field) };

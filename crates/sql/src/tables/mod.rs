@@ -2,7 +2,7 @@
 
 pub(crate) mod views;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -143,6 +143,8 @@ pub(crate) struct TableSources {
     pub(crate) policies: HashMap<TableReference, PinnedPolicy>,
     /// The resolved name of each entry of `tables`.
     pub(crate) table_names: HashMap<TableReference, TableName>,
+    /// The entries of `tables` that a policy reads in their current state, although the transaction keeps its own.
+    pub(crate) unpinned_tables: HashSet<TableReference>,
     /// The qualified namespace of each table or view.
     pub(crate) namespaces: HashMap<TableReference, String>,
     /// A view's name for a catalog, and that catalog.

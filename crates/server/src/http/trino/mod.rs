@@ -40,9 +40,9 @@ use self::responses::{Reply, Responder};
 use self::tokens::{Position, Token};
 use self::transactions::check_transaction;
 use super::Service;
-use super::access::User;
 use super::error::ApiError;
 use crate::listener::Admission;
+use crate::logins::Authorizer;
 use crate::{QueryRequest, QueryService, ServerOptions};
 
 /// The version of Trino whose behaviour the dialect follows. Clients select features by it.
@@ -67,7 +67,7 @@ pub(super) async fn get_server_info(State(service): Service) -> Json<Value> {
 /// Answers `POST /v1/statement`. The reply never has rows, which some clients would drop.
 pub(super) async fn post_statement(
     State(service): Service,
-    Extension(User(user)): Extension<User>,
+    Extension(authorizer): Extension<Authorizer>,
     Extension(options): Extension<ServerOptions>,
     headers: HeaderMap,
     sql: Result<String, StringRejection>,
@@ -78,7 +78,11 @@ pub(super) async fn post_statement(
     })?;
     let responder = Responder::new(&*service, &options, &headers).await?;
     let (query_id, retention) = responder.polling.allocate_query_id();
-    let mut token = Token::new(user, query_id, has_parametric_datetime(&headers));
+    // The body may have arrived long after the headers.
+    authorizer.check_revocation().await?;
+    let login = authorizer.get_login();
+    let mut token = Token::new(login.user.clone(), query_id, has_parametric_datetime(&headers));
+    token.credential = login.credential;
     let reply = open_statement(&service, &options, &headers, sql, &mut token, retention).await;
     Ok(responder.create_response(token, reply.unwrap_or_else(Reply::Failed)))
 }
@@ -145,15 +149,27 @@ pub(super) async fn get_page(
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     let responder = Responder::new(&*service, &options, &headers).await?;
-    let mut token = responder.open_token(&segments.into(), &admission)?;
+    let mut token = responder.open_token(&segments.into())?;
     let failed_poll_count = std::mem::take(&mut token.failed_poll_count);
-    let outcome = match read_ahead.take_page(&token, &options.users.load_full()).await {
-        Some((reply, next_token)) => {
-            token = next_token;
-            Ok(reply)
+    let login = responder.check_login(&mut token, &headers, &admission).await;
+    if let Err(error) = &login
+        && !token.is_write
+        && !is_poll_failure(error)
+    {
+        return Err(error.clone().into());
+    }
+    admission.check_user(&token.user)?;
+    let poll = async {
+        login?;
+        match read_ahead.take_page(&token, &options.users.load_full()).await {
+            Some((reply, next_token)) => {
+                token = next_token;
+                Ok(reply)
+            }
+            None => Execution::new(&*service, &options)?.poll_statement(&mut token).await,
         }
-        None => Execution::new(&*service, &options)?.poll_statement(&mut token).await,
     };
+    let outcome = poll.await;
     if let Ok(Reply::Rows { is_last: false, .. }) = outcome {
         let (service, options, mut next_token) = (service.clone(), options.clone(), token.clone());
         read_ahead.start_page(token.clone(), options.users.load_full(), async move {
@@ -189,7 +205,12 @@ pub(super) async fn cancel_statement(
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     let responder = Responder::new(&*service, &options, &headers).await?;
-    let token = responder.open_token(&segments.into(), &admission)?;
+    let mut token = responder.open_token(&segments.into())?;
+    // A client must be able to stop its own write, which that does not start.
+    if !token.is_write {
+        responder.check_login(&mut token, &headers, &admission).await?;
+    }
+    admission.check_user(&token.user)?;
     Execution::new(&*service, &options)?.cancel_statement(token).await?;
     Ok(StatusCode::NO_CONTENT.into_response())
 }

@@ -4,15 +4,16 @@ use axum::http::{HeaderMap, HeaderValue, header};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use serde_json::Value;
-use shoal_core::{Error, Result};
+use shoal_core::{Error, ErrorKind, Result, split_user_name};
 
 use super::commands::Update;
 use super::errors::format_error;
 use super::pages::EncodedRows;
-use super::tokens::{Token, TokenCipher};
+use super::tokens::{Position, Token, TokenCipher};
+use crate::authorization::authenticate_header;
 use crate::http::access::get_header;
 use crate::listener::Admission;
-use crate::users::report_failed_login;
+use crate::logins::{Authorizer, Credential, Login};
 use crate::{PollingService, QueryService, ServerOptions};
 
 /// What one request tells the client.
@@ -96,20 +97,41 @@ impl<'a> Responder<'a> {
         Ok(Self { service, polling, options, cipher, base_url })
     }
 
-    /// Authenticates a request by its token alone.
-    pub(super) fn open_token(
+    /// The caller must then call [`Self::check_login`].
+    pub(super) fn open_token(&self, segments: &[String; 2]) -> Result<Token> {
+        self.cipher.open_token(segments, self.polling.get_cluster_time())
+    }
+
+    /// Fails if the credential of `token` is no longer valid, unless `headers` have a valid one of the same user,
+    /// such as a renewed token, which then replaces it.
+    pub(super) async fn check_login(
         &self,
-        segments: &[String; 2],
+        token: &mut Token,
+        headers: &HeaderMap,
         admission: &Admission,
-    ) -> Result<Token> {
-        let token = self.cipher.open_token(segments, self.polling.get_cluster_time())?;
-        let users = self.options.users.load();
-        // A removed user can start no write, but must learn the outcome of one that has started.
-        if !token.is_write && !users.is_empty() && users.get_account_id(&token.user).is_none() {
-            return Err(report_failed_login(&token.user));
+    ) -> Result<()> {
+        // A revocation must not withhold the outcome of a write that has started.
+        if token.is_write && matches!(token.position, Position::Rows { .. } | Position::Report) {
+            return Ok(());
         }
-        admission.check_user(&token.user)?;
-        Ok(token)
+        let check_credential = async |credential| {
+            let login = Login::new(&token.user, credential);
+            Authorizer::new(&self.options.users, login).check_request().await
+        };
+        let outcome = check_credential(token.credential).await;
+        if let (Err(Error { kind: ErrorKind::InvalidPassword, .. }), Some(header)) =
+            (&outcome, headers.get(header::AUTHORIZATION))
+        {
+            let users = self.options.users.load_full();
+            let login =
+                authenticate_header(&users, Some(header.as_bytes()), &admission.throttle).await?;
+            if login.user == split_user_name(&token.user).0 {
+                check_credential(Credential::Name).await?;
+                token.credential = login.credential;
+                return Ok(());
+            }
+        }
+        outcome
     }
 
     /// `token` is that of the next request, if `reply` has one.

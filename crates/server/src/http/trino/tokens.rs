@@ -1,6 +1,6 @@
 //! The last segments of a `nextUri`.
 //!
-//! Clients send no credentials there, so the token is authenticated and expires. It may hold the
+//! Clients need no credentials there, so the token is authenticated and expires. It may hold the
 //! statement, and proxies log URLs, so it is encrypted too.
 //!
 //! The segment before it has the query's ID and a *recovery token*: a copy without the statement, under a key
@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_core::{Error, ErrorKind, QueryId, Result};
 
+use crate::logins::Credential;
 use crate::{TokenKeys, report_unknown_outcome};
 
 /// A client may pause for at least this long between two requests.
@@ -43,6 +44,9 @@ pub(super) struct Token {
     /// Identifies the result from which the client has pages. Only the recovery token has it.
     #[serde(skip)]
     pub(super) result_digest: Option<u64>,
+    /// What authenticated `user`. It follows the other fields in both tokens.
+    #[serde(skip)]
+    pub(super) credential: Credential,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -70,6 +74,7 @@ impl Token {
             position,
             is_write: false,
             result_digest: None,
+            credential: Credential::Name,
         }
     }
 }
@@ -92,10 +97,18 @@ impl TokenCipher {
     pub(super) fn seal_token(&self, token: &Token, now: Duration) -> [String; 2] {
         let expiry_seconds =
             (now.as_secs() + MIN_LIFETIME_SECONDS).next_multiple_of(EXPIRY_STEP_SECONDS);
-        let sealed = seal_value(&self.statement_key, FORMAT_LABEL, &(expiry_seconds, token));
+        let sealed = seal_value(
+            &self.statement_key,
+            FORMAT_LABEL,
+            &(expiry_seconds, token, token.credential),
+        );
         let recovery =
             (expiry_seconds, remove_statement(token.clone()), token.is_write, token.result_digest);
-        let recovery = seal_value(&self.recovery_key, &create_recovery_label(&sealed), &recovery);
+        let recovery = seal_value(
+            &self.recovery_key,
+            &create_recovery_label(&sealed),
+            &(recovery, token.credential),
+        );
         [format!("{}{RECOVERY_SEPARATOR}{recovery}", token.query_id), sealed]
     }
 
@@ -108,15 +121,17 @@ impl TokenCipher {
             )
         });
         let (is_write, result_digest) =
-            recovery.as_ref().map(|it| (it.2, it.3)).unwrap_or_default();
-        let opened = open_value::<(u64, Token)>(&self.statement_key, FORMAT_LABEL, sealed)
-            .or(recovery
-                .map(|(expiry_seconds, token, ..)| (expiry_seconds, remove_statement(token))));
-        let Some((expiry_seconds, mut token)) = opened else {
+            recovery.as_ref().map(|(it, _)| (it.2, it.3)).unwrap_or_default();
+        let opened = open_value::<(u64, Token)>(&self.statement_key, FORMAT_LABEL, sealed).or(
+            recovery.map(|((expiry_seconds, token, ..), credential)| {
+                ((expiry_seconds, remove_statement(token)), credential)
+            }),
+        );
+        let Some(((expiry_seconds, mut token), credential)) = opened else {
             let message = "this nextUri was not issued by this cluster";
             return Err(Error::new(ErrorKind::UnknownQuery, message));
         };
-        token.result_digest = result_digest;
+        (token.result_digest, token.credential) = (result_digest, credential);
         token.is_write =
             is_write || matches!(token.position, Position::Start { is_write: true, .. });
         let error = Error::new(ErrorKind::UnknownQuery, "this nextUri has expired");
@@ -148,10 +163,19 @@ fn seal_value(key: &LessSafeKey, label: &[u8], value: &impl Serialize) -> String
     BASE64_URL_SAFE_NO_PAD.encode(sealed)
 }
 
-fn open_value<T: DeserializeOwned>(key: &LessSafeKey, label: &[u8], text: &str) -> Option<T> {
+/// Returns the value and the credential that follows it, or the default if none does.
+fn open_value<T: DeserializeOwned>(
+    key: &LessSafeKey,
+    label: &[u8],
+    text: &str,
+) -> Option<(T, Credential)> {
     let mut sealed = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
-    postcard::from_bytes(key.open_in_place(create_nonce(), Aad::from(label), &mut sealed).ok()?)
-        .ok()
+    let content = key.open_in_place(create_nonce(), Aad::from(label), &mut sealed).ok()?;
+    let (value, rest) = postcard::take_from_bytes(content).ok()?;
+    Some((
+        value,
+        if rest.is_empty() { Credential::default() } else { postcard::from_bytes(rest).ok()? },
+    ))
 }
 
 fn create_nonce() -> Nonce {
@@ -170,8 +194,11 @@ mod tests {
     #[test]
     fn token_opens_only_unchanged_with_its_key_and_before_its_expiry() {
         let (cipher, now) = (create_cipher(1, 2), Duration::from_secs(1_000_001));
-        let token = Token::new("maria".to_owned(), QueryId(7), true);
+        let credential = Credential::Password(5);
+        let token = Token { credential, ..Token::new("maria".to_owned(), QueryId(7), true) };
         let sealed = cipher.seal_token(&token, now);
+        assert_eq!(create_cipher(3, 2).open_token(&sealed, now).unwrap(), token);
+        assert_eq!(cipher.open_token(&["7".to_owned(), sealed[1].clone()], now).unwrap(), token);
         assert_eq!(cipher.open_token(&sealed, now + Duration::from_mins(60)).unwrap(), token);
         assert!(cipher.open_token(&sealed, now + Duration::from_mins(70)).is_err());
         assert!(create_cipher(3, 4).open_token(&sealed, now).is_err());

@@ -33,7 +33,7 @@ impl Connection {
     ) -> Result<Outcome, Failure> {
         self.stage_write(&query, &[]).await?;
         let has_column_list = query.get_write().is_some_and(|it| !it.columns.is_empty());
-        let request = self.create_request(query, Vec::new());
+        let mut request = self.create_request(query, Vec::new());
         let description = self.service.get_write_service()?.describe_upload(request.clone());
         let schema = run_interruptibly(description, &mut self.wire, &mut self.cancel).await?;
         let splitter = RecordSplitter::new(options.clone(), &schema, has_column_list)?;
@@ -56,7 +56,11 @@ impl Connection {
         }
         let upload = upload?;
 
-        let outcome = self.execute_write(request.with_upload(&upload)?).await;
+        let write = async {
+            request.session = self.users.authorizer.refresh_session(&request.session).await?;
+            self.execute_write(request.with_upload(&upload)?).await
+        };
+        let outcome = write.await;
         match &outcome {
             Ok(_) => release_upload(&*self.service, &upload, None).await,
             Err(Failure::Statement(it)) => release_upload(&*self.service, &upload, Some(it)).await,
