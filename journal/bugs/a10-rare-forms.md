@@ -11,6 +11,8 @@
 | `to_char(d, 'YYYYFM')` ended with `FM` | The prefix needed a keyword | It is skipped |
 | An unqualified `pg_orders` was `42P01` | The prefix made it a catalog query | Only the names of `pg_catalog`'s tables do |
 | `INTERVAL(0) '2.7 seconds'` was refused | The parser skips the precision | It becomes a cast, which rounds |
+| `'2020-01-01Z'` and `'20240305T103000Z'` were refused | A date ended only at a space or `T`, and a time needed colons | Both are parsed |
+| `a JOIN b CROSS JOIN c ON …` was a syntax error | The parser nests only joins that have a condition | `parse/nested_joins.rs` inserts parentheses |
 | `pg_size_pretty` was NULL | It was listed as a constant | It is computed |
 
 **Test.** `tests/sql/rare_forms.slt`, with PostgreSQL 18's answers, and `sql/test_rare_forms.py`.

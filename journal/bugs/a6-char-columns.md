@@ -19,5 +19,23 @@ Every conversion trims it, and only results, `LIKE`, `concat`, JSON and rows pad
 
 **Cost.** On Shoal's own `char(n)` columns, only `=` and `IN` with constants prune, and not by buckets. Grouping by one adds a `min`. Neither was timed.
 
-**Open.** Functions that return an array, other than `ARRAY[…]`, a slice and `array_agg`, return unpadded `text[]`. An aggregate of `varchar` is `text`.
-A parameter that the client declares as `text` is trimmed too, unlike in PostgreSQL and at `54bd82ca`. A tester's comparison showed it, and no fix was tried.
+## Arrays, parameters, maps and saved results
+
+**Found** by testers (models), and by comparing about 130 further expressions with PostgreSQL 18.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `array_append` and `\|\|` lost the padding, and `array_position` missed `'a '` | The arguments were trimmed to `text` | They get their common text type, and the result keeps it. A removal first gives equal elements the padding of its value |
+| `c <> ALL($1::varchar[])` deleted rows; `coalesce(v, c)` and `lag(v)` counted as `text`; `min_by` lost the type | Each rule that dropped the modifier made `text` | The first typed operand decides, as in PostgreSQL |
+| A parameter declared as `text` was trimmed | `text` and `varchar` had one Arrow type | `text` has its own. An inferred parameter beside `char(n)` is described as `varchar`, since a driver may declare what it was told |
+| `c IN ((SELECT s …), 'x')` | Only constants took the subject's type | So does every item that reads no column |
+| `nullif('a ', c)`, `nullif(c, s)`, `c = ANY(ARRAY['a '])` | Other types than PostgreSQL's | Its rules |
+| A key of a map was `text` | A map had no modifier | `Modifier::CharEntries` |
+| A column of `query_result` was padded `text` | The saved schema had no rule | It has those of `char(n)` and `varchar` |
+| In Trino's dialect, a union with `char(n)` trimmed a `varchar`, and a row's field was not trimmed | The first operand decided; a row had no modifier | All operands must be `char(n)`; `Modifier::CharFields` |
+
+Two neighbours were fixed with them. `greatest` and `least` returned the last of equal values, such as 1.0 and 1.00, and now return the first. `lag(x, 0, d) IGNORE NULLS` gave `d` for NULL.
+
+**Cost.** Arrow clients see the key `shoal.column_rule` in the metadata of such a column. `greatest` of floats, `numeric`, intervals and `jsonb` computes a key for each value, which was not timed.
+
+**Open.** `1ef05d79` recorded no `varchar`, so nothing tells it from `text` in its tables. A declared `text[]` has the Arrow type of an inferred one, which must be trimmed. A map is printed unpadded.

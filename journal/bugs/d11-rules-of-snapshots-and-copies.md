@@ -18,5 +18,23 @@ Storing a computed `char(n)` as trimmed `text`: it would no longer equal `'a  '`
 **Cost.** A table gains one property for each replacement that changes its rules. Other engines read a computed `char(n)` column with its padding.
 A computed array of decimals refuses a literal that it would round, unless its elements have one declared type. A volatile `varchar` subject of a `CASE` with both kinds of item is compared as `text`, so that it is evaluated once.
 
-**Open.** A second tester (a model) found that a rollback and an older branch still get the current rules, which `54bd82ca` did not apply at all: `select_schema` in `iceberg/metadata.rs`.
-`test_rollback_restores_the_types_of_its_snapshot` is expected to fail. No fix was tried.
+## Rollbacks and branches
+
+**Found** by a second tester (a model): a rollback and an older branch got the current rules, of any kind.
+
+**Cause.** Only a snapshot's own sequence number selected its rules, and a branch always took the last ones. A commit after a rollback has a high number and old rows.
+
+**Fix.** `iceberg/column_rules.rs`. A snapshot has the rules of its parent unless it begins a period, and a column that the restored snapshot lacks keeps its current rule. Writes select the rules
+in the same way, and Shoal's first commit after a rollback makes them the table's property again, so that they outlast an expiry.
+
+**Cost.** A REST catalog's table whose rules have ever changed is loaded with its whole history, unless its current snapshot is that change. A write to such a table decodes its snapshots twice more.
+
+**Open.** If only other engines have written since the rollback, and the restored snapshot has expired, nothing in the metadata shows the rollback. The manifests' least sequence numbers would, until a compaction,
+and a schema is selected before its manifest list is read. `test_rollback_outlasts_the_expiry_of_its_snapshot` is expected to fail.
+
+**Tests.** `test_rollback_restores_the_types_of_its_snapshot` and the one after it.
+
+## Declared scales of computed columns
+
+A copy of a `numeric(p, s)[]` column, its elements and slices, and `coalesce`, `CASE`, `nullif`, `greatest` and `least` of one declared type refused 1.255 instead of rounding it. Only scalar columns and `ARRAY[…]` passed the
+declaration on. `bind/declared_decimals.rs` now follows PostgreSQL's rules, but for `ARRAY(subquery)`, which still refuses. The test is `test_computed_column_keeps_a_declared_scale`.

@@ -13,3 +13,14 @@ scripts that the manual supports. The error's message now counts the writes that
 **Test.** `test_batch_of_inserts_commits_as_one_write` and `test_pipeline_runs_any_sequence_of_writes`.
 
 **Cost.** A batch's rows count against `--temporary-limit`. It makes one snapshot instead of one for each row.
+
+## Batches of inserts that were not staged
+
+**Found** by a tester (a model). A failed batch kept its first rows if its text had the letters `select`, as in `is_selected`, or if pgjdbc prepared the statement again after the first row.
+
+**Cause.** A subquery was detected by a substring, and only `Parse` or `Bind` continued a batch. pgjdbc sends `Close` first.
+
+**Fix.** Every `INSERT … VALUES` is staged, and the tree decides whether its node evaluates it alone. The lookahead skips `Close`, which drivers also send after a single statement.
+If a subquery reads the batch's own table, the batch commits first.
+
+**Tests.** `test_failed_batch_of_any_values_inserts_nothing` and the two after it.

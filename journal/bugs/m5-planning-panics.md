@@ -1,9 +1,13 @@
-# M5: a query panics in planning, or ends a node (open)
+# M5: a query panicked in planning, or ended a node
 
-**Found** by testers (models), at `1ef05d79`. No fix has been tried.
+**Found** by testers (models), at `1ef05d79`.
 
-A constant `time` column plus an interval closes the connection. A huge `array_join` makes a node exit.
+| How it showed | Cause | Fix |
+|---|---|---|
+| A constant `time` column plus an interval closed the connection | DataFusion's range analysis reaches `unreachable!` for its own operator | The sum is the kernel `pg.add_to_time` |
+| Any other panic in planning would do the same | The compute pool passed the panic on to the connection's task | `Executor::run_planning`, through which every protocol plans and describes, returns `XX000`. So does the parser. Catalog queries already did |
+| A huge `array_join` made a node exit | It did not check its allocation | Fixed with [Trino's rules](a7-trino-rules.md) |
 
-**Cause.** DataFusion's range analysis reaches `unreachable!`, and nothing turns a panic in planning into an error. The function does not check its allocation.
+**Tests.** `panic_in_planning_is_an_error`, and the first `time` record of `tests/sql/rare_forms.slt`. No statement is known that panics in the parser, so that guard has no test.
 
-**Test.** `test_constant_time_plus_an_interval` is expected to fail.
+**Cost.** None.

@@ -19,6 +19,13 @@ pub struct Error {
 }
 
 impl Error {
+    /// Returns the internal error for the `payload` of a panic in `activity`.
+    pub fn from_panic(activity: &str, payload: &(dyn std::any::Any + Send)) -> Self {
+        let message = (payload.downcast_ref::<&str>().copied())
+            .or_else(|| payload.downcast_ref::<String>().map(String::as_str));
+        Self::internal(format!("{activity} panicked: {}", message.unwrap_or("no message")))
+    }
+
     /// Creates an error. It omits the middle of a very long `message`, which quotes a large value.
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
         let mut message = message.into();

@@ -1,9 +1,11 @@
 //! Kernels on the characters of text.
 
+use std::iter::repeat_n;
 use std::sync::Arc;
 
-use arrow::array::{Array, ListBuilder, StringViewArray, StringViewBuilder};
-use arrow::datatypes::Int32Type;
+use arrow::array::{Array, AsArray, ListArray, ListBuilder, StringViewArray, StringViewBuilder};
+use arrow::compute::{cast, interleave};
+use arrow::datatypes::{DataType, Int32Type};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
@@ -71,13 +73,27 @@ pub const TRUNCATE: Kernel = Kernel::new("pg.truncate_text", |arguments| {
 /// `(text) -> text`: the cast of a `char(n)` to `text`.
 pub const TRIM_SPACES: Kernel =
     Kernel::new("pg.trim_spaces", |arguments| Ok(Arc::new(trim_spaces(arguments.get_texts(0)?))));
+/// `(text[], text) -> text[]`: replaces the elements that equal the second argument, but for trailing spaces, with it.
+pub const MATCH_PADDING: Kernel = Kernel::new("pg.match_padding", |arguments| {
+    let (field, offsets, elements, nulls) = arguments.get_lists(0)?.into_parts();
+    let (elements, targets) = (cast(&elements, &DataType::Utf8View)?, arguments.get_texts(1)?);
+    let rows = offsets.lengths().enumerate().flat_map(|(row, length)| repeat_n(row, length));
+    let sources =
+        elements.as_string_view().iter().zip(rows).enumerate().map(|(index, (element, row))| {
+            let target = targets.is_valid(row).then(|| targets.value(row).trim_end_matches(' '));
+            if element.map(|it| it.trim_end_matches(' ')) == target { (1, row) } else { (0, index) }
+        });
+    let matched =
+        cast(&interleave(&[&elements, &targets], &sources.collect_vec())?, field.data_type())?;
+    Ok(Arc::new(ListArray::try_new(field, offsets, matched, nulls)?))
+});
 /// `(text, literal length) -> text`: appends spaces to a text that is shorter than `length`.
 pub const PAD_SPACES: Kernel = Kernel::new("pg.pad_spaces", |arguments| {
     let length: usize = arguments.get_literal(1).parse().unwrap_or_default();
     check_result_bytes("the padding of char(n)", length)?;
     format_each(&arguments.get_texts(0)?, |output, text| {
         output.push_str(text);
-        output.extend(std::iter::repeat_n(' ', length.saturating_sub(text.chars().count())));
+        output.extend(repeat_n(' ', length.saturating_sub(text.chars().count())));
         Ok(())
     })
 });

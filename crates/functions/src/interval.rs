@@ -4,7 +4,7 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::{
     DECIMAL256_MAX_PRECISION, DataType, Decimal128Type, Decimal256Type, Float64Type,
     IntervalMonthDayNano as Interval, IntervalMonthDayNanoType as Intervals,
-    TimestampMicrosecondType as Timestamps, i256,
+    Time64MicrosecondType as Times, TimestampMicrosecondType as Timestamps, i256,
 };
 use datafusion::common::Result;
 
@@ -22,6 +22,13 @@ pub const SUBTRACT_TIMESTAMPS: Kernel = Kernel::new("pg.subtract_timestamps", |a
         let micros = end.checked_sub(start).ok_or_else(|| create_range_error("interval"))?;
         let days = (micros / MICROS_PER_DAY) as i32;
         Ok(Interval::new(0, days, micros % MICROS_PER_DAY * NANOS_PER_MICRO))
+    })
+});
+/// `(time, interval) -> time`, which wraps around at midnight.
+pub const ADD_TO_TIME: Kernel = Kernel::new("pg.add_to_time", |arguments| {
+    arguments.map_pairs::<Times, Intervals, Times>(|time, shift| {
+        let shift_micros = IntervalFields::from(shift).micros % MICROS_PER_DAY;
+        Ok((time + shift_micros).rem_euclid(MICROS_PER_DAY))
     })
 });
 /// `(interval, interval) -> interval`.

@@ -15,6 +15,7 @@ pub mod datetime;
 pub mod deadline;
 pub mod decimals;
 pub mod error;
+pub mod extrema;
 pub mod extreme_rows;
 pub mod fallibility;
 pub mod fallible;

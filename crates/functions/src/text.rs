@@ -129,7 +129,10 @@ fn split_fields(
     if text.eq_ignore_ascii_case("epoch") {
         return Ok((NaiveDate::default(), 0, TimeZone::UTC));
     }
-    let (date, rest) = text.split_once([' ', 'T', 't']).unwrap_or((text, ""));
+    // A zone may follow the date directly.
+    let (date, rest) =
+        text.split_at(text.find([' ', 'T', 't', 'Z', 'z', '+']).unwrap_or(text.len()));
+    let rest = rest.strip_prefix([' ', 'T', 't']).unwrap_or(rest);
     let date = parse_date(date)?;
     let (time, zone) = split_time_and_zone(rest.trim_start(), default_zone)?;
     Ok((date, time.unwrap_or(0), zone))
@@ -208,8 +211,17 @@ pub fn parse_time_of_day(text: &str) -> Result<i64> {
 }
 
 fn split_time(text: &str) -> Option<(u32, u32, f64)> {
-    let (hour, rest) = text.split_once(':')?;
-    let (minute, second) = rest.split_once(':').unwrap_or((rest, "0"));
+    let (hour, minute, second) = match text.split_once(':') {
+        Some((hour, rest)) => {
+            rest.split_once(':').map_or((hour, rest, "0"), |it| (hour, it.0, it.1))
+        }
+        // ISO 8601's basic format.
+        None if text.len() == 4 => (text.get(..2)?, text.get(2..)?, "0"),
+        None if text.find('.').unwrap_or(text.len()) == 6 => {
+            (text.get(..2)?, text.get(2..4)?, text.get(4..)?)
+        }
+        None => return None,
+    };
     Some((hour.parse().ok()?, minute.parse().ok()?, second.parse().ok()?))
 }
 

@@ -1,5 +1,6 @@
 //! Parses a client's SQL within the node's memory, without delaying other connections.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use shoal_core::{Error, ErrorKind, QueryAccount, Result, check_preemption};
@@ -96,12 +97,14 @@ async fn parse_long_script(
 
 fn split_script(sql: &str, dialect: Dialect) -> Result<Script> {
     let mut script = Script::default();
-    shoal_sql::visit_statements(sql, dialect, |statement, text| {
+    let add_statement = |statement, text: &str| {
         match script.first {
             None => script.first = Some(statement),
             Some(_) => script.rest.push(text.to_owned()),
         }
         check_preemption()
-    })?;
+    };
+    catch_unwind(AssertUnwindSafe(|| shoal_sql::visit_statements(sql, dialect, add_statement)))
+        .map_err(|panic| Error::from_panic("parsing", &*panic))??;
     Ok(script)
 }

@@ -95,12 +95,15 @@ pub fn report_unknown_outcome(query_id: QueryId, cause: &Error) -> Error {
     Error::new(ErrorKind::UnknownOutcome, message)
 }
 
-/// Returns whether `query` is an `INSERT … VALUES` without a subquery.
-pub(crate) fn is_constant_insert(query: &shoal_sql::Query) -> bool {
+/// Returns whether `query` is an `INSERT … VALUES`.
+pub(crate) fn is_values_insert(query: &Query) -> bool {
     query.get_write().is_some_and(|it| matches!(it.action, WriteAction::Insert))
-        && !query.has_tables()
-        && !query.may_call_function("select")
         && query.inspect_tree(|it| matches!(*it.body, SetExpr::Values(_)))
+}
+
+/// Returns whether `query` is an `INSERT … VALUES` without a subquery.
+pub(crate) fn is_constant_insert(query: &Query) -> bool {
+    is_values_insert(query) && !query.has_tables() && !query.has_subquery()
 }
 
 impl QueryRequest {

@@ -86,6 +86,11 @@ impl ColumnRule {
         self == Self::UnconstrainedNumeric
     }
 
+    /// Returns whether the rule is for `char(n)` or `varchar`, and so decides how values are compared.
+    pub fn is_text_type(self) -> bool {
+        matches!(self, Self::CharLength(_) | Self::Varchar)
+    }
+
     /// Returns `field` with the type that a written value must have. A `numeric` is not yet rounded.
     pub fn convert_to_input(field: &Field) -> Field {
         fn replace_decimal(field: &Field) -> Field {

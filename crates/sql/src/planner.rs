@@ -113,7 +113,7 @@ impl SqlPlanner {
     /// Pins the query's tables, freezes `now()`, and returns the optimised physical plan.
     ///
     /// A `Utf8` value in `parameters` is converted as a string literal in its position would be.
-    /// A `Utf8View` value is `text`, and a `LargeUtf8` value is `json`.
+    /// A `Utf8View` value is `varchar`, one of [`crate::create_text_parameter_type`] is `text`, and a `LargeUtf8` value is `json`.
     pub async fn plan(
         &self,
         session: &Session,

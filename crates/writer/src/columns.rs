@@ -6,6 +6,7 @@ use arrow::array::{ArrayRef, StringViewArray, UInt32Array, new_null_array};
 use arrow::compute::take;
 use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
 use serde_json::{Map, Value, json};
+use shoal_catalog::select_current_rules;
 use shoal_commit::{FileLayout, RowChanges, RowClause};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_functions::decimals::NUMERIC;
@@ -19,13 +20,13 @@ use crate::schemas::{conform_array, parse_fields};
 use crate::temporary::has_fixed_scale;
 use crate::{create_unsupported_error, report_encoding_error};
 
-/// Returns the columns of `layout` as a statement in `dialect` supplies them. `properties` are their table's.
+/// Returns the columns of `layout` as a statement in `dialect` supplies them. `rules` are their table's.
 pub(crate) fn describe_input_columns(
     layout: &FileLayout,
-    properties: &Value,
+    rules: Option<&str>,
     dialect: Dialect,
 ) -> Result<Fields> {
-    let rules = properties[COLUMN_RULES_PROPERTY].as_str().unwrap_or_default();
+    let rules = rules.unwrap_or_default();
     // In Trino's dialect, a `numeric` column is the decimal that stores it.
     let is_needed = |rule: ColumnRule| dialect == Dialect::Postgres || !rule.is_numeric();
     let fields = ColumnRule::attach_all(&parse_fields(&layout.schema)?, rules, is_needed);
@@ -52,11 +53,18 @@ pub(crate) fn format_column_rules(schema: &Value, columns: &Fields) -> Option<St
     Some(Map::from_iter(rules)).filter(|it| !it.is_empty()).map(|it| Value::from(it).to_string())
 }
 
-/// If `updates` replace the [`COLUMN_RULES_PROPERTY`] of `metadata`, keeps its value for the existing snapshots.
-pub(crate) fn archive_column_rules(metadata: &Value, updates: &mut [Value]) {
+/// Makes a commit's snapshot begin a period of rules if it changes the [`COLUMN_RULES_PROPERTY`] of `metadata`,
+/// or if a rollback has restored other rules. The property's value is kept for the existing snapshots.
+pub(crate) fn archive_column_rules(metadata: &Value, updates: &mut Vec<Value>) {
     let previous = metadata["properties"][COLUMN_RULES_PROPERTY].as_str().unwrap_or("{}");
-    for update in updates {
-        if update["updates"][COLUMN_RULES_PROPERTY].as_str().is_some_and(|it| it != previous) {
+    let restored = select_current_rules(metadata).filter(|it| it != previous);
+    let has_rules = |update: &Value| update["updates"][COLUMN_RULES_PROPERTY].is_string();
+    if let Some(rules) = restored.as_ref().filter(|_| !updates.iter().any(has_rules)) {
+        updates
+            .push(json!({"action": "set-properties", "updates": {COLUMN_RULES_PROPERTY: rules}}));
+    }
+    for update in updates.iter_mut().filter(|it| has_rules(it)) {
+        if restored.is_some() || update["updates"][COLUMN_RULES_PROPERTY] != previous {
             let key = format!("{EARLIER_RULES_PREFIX}{}", metadata["last-sequence-number"]);
             update["updates"][key] = previous.into();
         }

@@ -266,17 +266,17 @@ impl Writer {
                 if let Some(table) = existing {
                     self.check_earlier_specs(namespace, &table.metadata, &new_layout.schema)?;
                 }
-                let properties =
-                    create_properties(&Value::Null, &new_layout.schema, &columns, definition);
-                table_fields = Some(describe_input_columns(&new_layout, &properties, dialect)?);
+                let rules = format_column_rules(&new_layout.schema, &columns);
+                table_fields =
+                    Some(describe_input_columns(&new_layout, rules.as_deref(), dialect)?);
                 (layout, has_rows) = (Some(new_layout), definition.has_rows);
                 change
             }
             WriteAction::Insert | WriteAction::Truncate | WriteAction::ChangeRows { .. } => {
                 let table = target.get_writable_table()?;
                 let mut current = target.create_current_layout(&table.metadata)?;
-                let fields =
-                    describe_input_columns(&current, &table.metadata["properties"], dialect)?;
+                let rules = shoal_catalog::select_current_rules(&table.metadata);
+                let fields = describe_input_columns(&current, rules.as_deref(), dialect)?;
                 input_columns = Some(map_columns(&mut current, &fields, write, dialect)?);
                 table_fields = Some(fields);
                 (layout, has_rows) =

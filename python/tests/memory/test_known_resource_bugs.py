@@ -39,10 +39,3 @@ def test_semi_join_on_a_float_key_is_not_quadratic(nodes):
     with connect_postgres(nodes.nodes[0]) as connection:
         connection.execute("SET statement_timeout = '2s'")
         assert connection.execute(sql).fetchall() == [(500_000,)]
-
-
-@pytest.mark.xfail(strict=True, raises=psycopg.OperationalError, reason="M5: planning panics")
-def test_constant_time_plus_an_interval(nodes):
-    sql = "WITH s AS (SELECT time '08:00' AS at) SELECT (at + interval '8 hours')::text FROM s"
-    with connect_postgres(nodes.nodes[0]) as connection:
-        assert connection.execute(sql).fetchall() == [("16:00:00",)]

@@ -236,6 +236,25 @@ def test_computed_numeric_column_keeps_all_digits_of_a_small_quotient(connection
     assert fetch_rows(connection, f"TABLE {name}") == fetch_rows(connection, query)
 
 
+@pytest.mark.parametrize(
+    ("expression", "value"),
+    [
+        ("a", "'{1.255}'"),
+        ("s.a[1:1]", "'{1.255}'"),
+        ("ARRAY[a[1], x]", "'{1.255}'"),
+        ("a[1]", "1.255"),
+        ("coalesce(x, a[1])", "1.255"),
+        ("CASE WHEN x > 0 THEN nullif(x, 0) ELSE greatest(x, x) END", "1.255"),
+    ],
+)
+def test_computed_column_keeps_a_declared_scale(connection, expression, value):
+    source, name = create_name(), create_name()
+    connection.execute(f"CREATE TABLE {source} (a numeric(10, 2)[], x numeric(10, 2))")
+    connection.execute(f"CREATE TABLE {name} AS SELECT {expression} AS v FROM {source} s")
+    connection.execute(f"INSERT INTO {name} VALUES ({value})")
+    assert fetch_rows(connection, f"TABLE {name}")[0][0] in (Decimal("1.26"), [Decimal("1.26")])
+
+
 def test_struct_fields_are_matched_by_name(cluster, connection):
     def ingest_point(point, mode):
         element = {key: float(value) for key, value in point.items()}

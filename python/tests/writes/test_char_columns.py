@@ -49,11 +49,24 @@ def connection(cluster, request):
         ("max(c) OVER ()", ["a  "] * 3),
         ("(SELECT json_agg(DISTINCT c ORDER BY c) FROM t) ->> 0", ["a  "] * 3),
         ("ARRAY[c]", [["a  "], ["a  "], [None]]),
-        pytest.param(
-            "ARRAY[c] || c",
-            [["a  "] * 2, ["a  "] * 2, [None] * 2],
-            marks=pytest.mark.xfail(strict=True, reason="an array function returns text[]"),
-        ),
+        ("ARRAY[c] || c", [["a  "] * 2, ["a  "] * 2, [None] * 2]),
+        ("array_append(ARRAY[d], 'x')", [["a    ", "x"], ["b    ", "x"], ["é    ", "x"]]),
+        ("array_remove(ARRAY[c, d], 'b ')", [["a  ", "a    "], ["a  "], [None, "é    "]]),
+        ("array_replace(ARRAY[c], 'a ', 'x')", [["x"], ["x"], [None]]),
+        ("array_position(ARRAY[c, d], 'b ')", [None, 2, None]),
+        ("(ARRAY[c] || d)[2] = 'b '", [False, True, False]),
+        ("c = lag(v, 0) OVER () AND c = (ARRAY[v] || v)[2]", [True, True, None]),
+        ("c = ANY(array_agg(v) OVER (PARTITION BY id))", [True, True, None]),
+        ("c = max(v) OVER (PARTITION BY id)", [True, False, None]),
+        ("c = coalesce(v, c) AND c = coalesce(v, s)", [True, True, None]),
+        ("c = coalesce(s, v)", [True, False, None]),
+        ("c <> ALL('{\"a \"}'::varchar[])", [False, False, None]),
+        ("c = ANY(ARRAY['a '])", [False, False, None]),
+        ("c IN ((SELECT s FROM t WHERE id = 2), 'x')", [True, True, None]),
+        ("c IN ((SELECT u.s FROM t u WHERE u.id = t.id), 'x')", [True, False, None]),
+        ("nullif('a ', c)", [None, None, "a "]),
+        ("nullif(c, s)", [None, "a", None]),
+        ("c = nullif(v, 'x')", [True, False, None]),
     ],
 )
 def test_expression_has_the_value_of_postgres(connection, expression, expected):
@@ -61,9 +74,62 @@ def test_expression_has_the_value_of_postgres(connection, expression, expected):
     assert [it for (it,) in rows] == expected
 
 
-@pytest.mark.xfail(strict=True, reason="every text parameter is trimmed beside char(n)")
 def test_parameter_declared_as_text_keeps_its_trailing_spaces(connection):
     assert connection.execute("SELECT id FROM t WHERE c = %b", ["a  "]).fetchall() == []
+
+
+@pytest.mark.parametrize("type_list", ["", "(varchar)", "(char(3))"])
+def test_other_parameter_ignores_its_trailing_spaces(connection, type_list):
+    connection.execute(f"PREPARE p {type_list} AS SELECT count(*) FROM t WHERE c = $1")
+    rows = fetch_rows(connection, "EXECUTE p ('a  ')")
+    connection.execute("DEALLOCATE p")
+    assert rows == [(2,)]
+
+
+def test_parameter_matches_in_the_type_that_it_is_described_with(connection):
+    sql = b"SELECT id FROM t WHERE c = $1"
+    connection.pgconn.prepare(b"", sql)
+    type_oid = connection.pgconn.describe_prepared(b"").param_type(0)
+    assert connection.pgconn.exec_params(sql, [b"a  "], [type_oid]).ntuples == 2
+
+
+def test_map_keeps_the_types_of_its_entries(connection):
+    sql = "SELECT m['a '], map_keys(m) FROM (SELECT map_agg(c, d) m FROM t WHERE id = 1) s"
+    assert fetch_rows(connection, sql) == [("a    ", ["a  "])]
+    sql = "SELECT (make_map(c, d))[v] = 'b ' FROM t WHERE id = 2"
+    assert fetch_rows(connection, sql) == [(True,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its elements count as untyped")
+def test_array_declared_as_text_keeps_its_trailing_spaces(connection):
+    assert connection.execute("SELECT id FROM t WHERE c = ANY(%b)", [["a  "]]).fetchall() == []
+
+
+def test_extreme_row_keeps_the_type(connection):
+    assert fetch_rows(connection, "SELECT min_by(c, id) FROM t") == [("a  ",)]
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected"),
+    [
+        ("SELECT c FROM t WHERE false UNION ALL SELECT v FROM t WHERE id = 2", "a "),
+        ("SELECT (c, id) = ('a ', 1) FROM t WHERE id = 1", True),
+        ("SELECT lag(v, 0, 'x') IGNORE NULLS OVER (ORDER BY id) FROM t WHERE id = 3", None),
+    ],
+)
+def test_trinos_dialect_ignores_only_the_padding(connection, sql, expected):
+    with connection.transaction():
+        connection.execute("SET LOCAL shoal.dialect = 'trino'")
+        assert fetch_rows(connection, sql) == [(expected,)]
+
+
+def test_saved_result_keeps_the_type(connection):
+    notices = []
+    connection.add_notice_handler(lambda it: notices.append(it.message_primary))
+    connection.execute("SELECT id, c, v FROM t")
+    saved = f"query_result('{notices[-1].removeprefix('query_id=')}')"
+    sql = f"SELECT id, c FROM {saved} WHERE c = 'a' AND c = v AND c IN (SELECT c FROM t) ORDER BY 1"
+    assert fetch_rows(connection, sql) == [(1, "a  "), (2, "a  ")]
 
 
 def test_set_operation_ignores_the_lengths(connection):
@@ -114,15 +180,56 @@ def test_choice_among_equal_lengths_keeps_the_length(connection):
         connection.execute("INSERT INTO db.chosen VALUES ('abcd')")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it gets the current column rules")
+def replace_and_roll_back(cluster, connection, name, columns, new_columns):
+    connection.execute(f"CREATE TABLE {name} AS SELECT {columns}")
+    snapshot_id = cluster.load_table(name).current_snapshot().snapshot_id
+    cluster.load_table(name).manage_snapshots().create_branch(snapshot_id, "old").commit()
+    connection.execute(f"CREATE OR REPLACE TABLE {name} AS SELECT {new_columns}")
+    cluster.load_table(name).manage_snapshots().set_current_snapshot(snapshot_id).commit()
+
+
 def test_rollback_restores_the_types_of_its_snapshot(cluster):
+    name = "db.restored"
     with cluster.connect() as connection:
-        connection.execute("CREATE TABLE db.restored AS SELECT 'a '::text AS c")
-        snapshot_id = cluster.load_table("db.restored").current_snapshot().snapshot_id
-        connection.execute("CREATE OR REPLACE TABLE db.restored AS SELECT 'b'::char(3) AS c")
-        snapshots = cluster.load_table("db.restored").manage_snapshots()
-        snapshots.set_current_snapshot(snapshot_id).commit()
-        assert fetch_rows(connection, "SELECT c FROM db.restored") == [("a ",)]
+        replace_and_roll_back(cluster, connection, name, "'a '::text AS c", "'b'::char(3) AS c")
+        assert fetch_rows(connection, f"TABLE {name}") == [("a ",)]
+        cluster.load_table(name).append(pa.table({"c": ["b "]}))
+        cluster.load_table(name).append(pa.table({"c": ["c "]}), branch="old")
+        assert fetch_rows(connection, f"TABLE {name} ORDER BY 1") == [("a ",), ("b ",)]
+        sql = f"SELECT c FROM {name} FOR VERSION AS OF 'old' ORDER BY 1"
+        assert fetch_rows(connection, sql) == [("a ",), ("c ",)]
+        connection.execute(f"CREATE OR REPLACE TABLE {name} AS SELECT 'd'::char(3) AS c")
+        assert fetch_rows(connection, f"TABLE {name}") == [("d  ",)]
+        assert fetch_rows(connection, sql) == [("a ",), ("c ",)]
+
+
+def test_write_after_a_rollback_keeps_the_restored_rules(cluster):
+    name, time = "db.rewritten", "'2020-01-01 00:00:00.7'"
+    columns = f"'a'::char(3) AS c, {time}::timestamp(0) AS at, 1.25::numeric(38, 2) AS n"
+    new_columns = f"'a'::text AS c, {time}::timestamp AS at, sum(1.25::numeric(30, 2)) AS n"
+    with cluster.connect() as connection:
+        new_columns += ", 'x'::char(2) AS added"
+        replace_and_roll_back(cluster, connection, name, columns, new_columns)
+        connection.execute(f"INSERT INTO {name} VALUES ('b', {time}, 1.255, 'y')")
+        table = cluster.load_table(name)
+        earlier_ids = [it.snapshot_id for it in table.snapshots()][:-1]
+        table.manage_snapshots().remove_branch("old").commit()
+        table.maintenance.expire_snapshots().by_ids(earlier_ids).commit()
+        sql = f"SELECT c, at::text, n::text, added FROM {name} WHERE c = 'b '"
+        assert fetch_rows(connection, sql) == [("b  ", "2020-01-01 00:00:01", "1.26", "y ")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no snapshot shows the rollback")
+def test_rollback_outlasts_the_expiry_of_its_snapshot(cluster):
+    name = "db.expired"
+    with cluster.connect() as connection:
+        replace_and_roll_back(cluster, connection, name, "'a '::text AS c", "'b'::char(3) AS c")
+        table = cluster.load_table(name)
+        earlier_ids = [it.snapshot_id for it in table.snapshots()]
+        table.append(pa.table({"c": ["b "]}))
+        table.manage_snapshots().remove_branch("old").commit()
+        table.maintenance.expire_snapshots().by_ids(earlier_ids).commit()
+        assert fetch_rows(connection, f"TABLE {name} ORDER BY 1") == [("a ",), ("b ",)]
 
 
 def test_snapshot_keeps_the_types_of_its_time(cluster):

@@ -7,7 +7,7 @@ import pytest
 import requests
 import trino
 from adbc_driver_flightsql import dbapi as flight
-from psycopg import errors
+from psycopg import errors, pq
 from trino.transaction import IsolationLevel
 
 from shoal_verify.postgres import run_postgres
@@ -142,6 +142,32 @@ def test_batch_of_inserts_commits_as_one_write(cluster, writer, connection, tabl
     writer.cursor().executemany(sql, [[25], [20], [10]])
     assert list_ids(connection, table) == [1, 2, 3, 4, 5, 10]
     assert len(cluster.load_table(table).snapshots()) == 2
+
+
+@pytest.mark.parametrize("value", ["100 / %s /* selected */", "(SELECT 100 / %s)"])
+def test_failed_batch_of_any_values_inserts_nothing(writer, connection, table, value):
+    with pytest.raises(errors.DivisionByZero):
+        writer.cursor().executemany(f"INSERT INTO {table} VALUES ({value})", [[25], [0]])
+    assert list_ids(connection, table) == [1, 2, 3]
+
+
+def test_batch_reads_its_own_rows(writer, connection, table):
+    sql = f"INSERT INTO {table} VALUES ((SELECT max(id) + %s FROM {table}))"
+    writer.cursor().executemany(sql, [[1], [2], [3]])
+    assert list_ids(connection, table) == [1, 2, 3, 4, 6, 9]
+
+
+def test_batch_continues_after_a_close_message(writer, connection, table):
+    wire = writer.pgconn
+    wire.enter_pipeline_mode()
+    wire.send_query_params(f"INSERT INTO {table} VALUES (4)".encode(), [])
+    wire.send_close_prepared(b"unused")
+    wire.send_query_params(f"INSERT INTO {table} VALUES (1 / 0)".encode(), [])
+    wire.pipeline_sync()
+    while getattr(wire.get_result(), "status", None) != pq.ExecStatus.PIPELINE_SYNC:
+        pass
+    wire.exit_pipeline_mode()
+    assert list_ids(connection, table) == [1, 2, 3]
 
 
 def test_pipeline_runs_any_sequence_of_writes(writer, connection, table):

@@ -13,9 +13,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use shoal_core::{Error, ErrorKind, Result, TableVersion};
 use shoal_scan::{MappedField, contains_field_id, get_field_id};
-use shoal_sql::{COLUMN_RULES_PROPERTY, EARLIER_RULES_PREFIX};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
+use super::column_rules::RuleHistory;
 use super::history::OmittedHistory;
 use super::name_mapping::find_mapping_conflict;
 use super::partition::{PartitionField, PartitionSpec};
@@ -125,8 +125,7 @@ pub(crate) struct TableMetadata {
     pub(super) directories: Vec<String>,
     pub(super) schemas: BTreeMap<i32, TableSchema>,
     pub(super) current_schema_id: i32,
-    /// Each value of [`COLUMN_RULES_PROPERTY`], by the last sequence number that it applies to.
-    pub(super) column_rules: BTreeMap<i64, String>,
+    pub(super) column_rules: RuleHistory,
     pub(super) partition_specs: Vec<PartitionSpec>,
     pub(super) current_snapshot_id: Option<i64>,
     /// With `omitted_history`, only those of `refs`.
@@ -180,15 +179,9 @@ impl TableMetadata {
         let schemas = document.schemas.unwrap_or_else(|| Vec::from_iter(document.schema));
         let legacy_spec =
             document.partition_spec.map(|fields| PartitionSpec { spec_id: 0, fields });
-        let snapshots = document.snapshots.into_iter().flatten();
+        let snapshots = document.snapshots.unwrap_or_default();
         let schemas = convert_schemas(&schemas);
-        let column_rules = properties.iter().filter_map(|(key, rules)| {
-            let last_sequence_number = match key.as_str() {
-                COLUMN_RULES_PROPERTY => i64::MAX,
-                _ => key.strip_prefix(EARLIER_RULES_PREFIX)?.parse().ok()?,
-            };
-            Some((last_sequence_number, rules.as_str()?.to_owned()))
-        });
+        let column_rules = RuleHistory::new(&properties, snapshots.iter().map(Box::as_ref));
         let name_mapping_conflict = (schemas.get(&current_schema_id))
             .and_then(|schema| find_mapping_conflict(&name_mapping, schema.arrow_schema.fields()));
         // Java writes -1 for a table that has no snapshot.
@@ -210,13 +203,13 @@ impl TableMetadata {
             directories: document.location.into_iter().chain(data_path.map(String::from)).collect(),
             schemas,
             current_schema_id,
-            column_rules: column_rules.collect(),
+            column_rules,
             partition_specs: document.partition_specs.unwrap_or(Vec::from_iter(legacy_spec)),
             current_snapshot_id,
             refs,
             content_digest: xxh3_128(&content),
             content: content.into_boxed_slice(),
-            snapshots: snapshots.map(|snapshot| (snapshot.snapshot_id, snapshot)).collect(),
+            snapshots: snapshots.into_iter().map(|it| (it.snapshot_id, it)).collect(),
             omitted_history: None,
             snapshot_log: document.snapshot_log.unwrap_or_default(),
             metadata_log: document.metadata_log.unwrap_or_default(),
@@ -286,6 +279,7 @@ impl TableMetadata {
         self.content.len()
             + self.snapshots.len() * SNAPSHOT_BYTES
             + size_of_val(&*self.snapshot_log)
+            + self.column_rules.get_memory_bytes()
             + history_bytes
     }
 
@@ -345,14 +339,19 @@ impl TableMetadata {
 
     /// Returns the schema that `version` is read with.
     pub(crate) fn select_schema(&self, version: &TableVersion) -> Result<TableSchema> {
-        let snapshot = self.select_snapshot(version)?.filter(|_| !self.is_branch(version));
-        let schema_id = snapshot.and_then(|it| it.schema_id).unwrap_or(self.current_schema_id);
+        let (snapshot, is_branch) = (self.select_snapshot(version)?, self.is_branch(version));
+        let schema_id = snapshot.filter(|_| !is_branch).and_then(|it| it.schema_id);
+        let schema_id = schema_id.unwrap_or(self.current_schema_id);
         let create_error =
             || create_corrupt_error(&self.url, format!("no schema has ID {schema_id}"));
         let mut schema = self.schemas.get(&schema_id).ok_or_else(create_error)?.clone();
-        let sequence_number = snapshot.map_or(i64::MAX, |it| it.sequence_number.unwrap_or(0));
-        if let Some((_, rules)) = self.column_rules.range(sequence_number..).next() {
-            schema.attach_rules(rules);
+        let has_column = |schema_id, field_id| {
+            let mut columns =
+                self.schemas.get(&schema_id).into_iter().flat_map(|it| it.arrow_schema.fields());
+            columns.any(|it| get_field_id(it) == Some(field_id))
+        };
+        if let Some(rules) = self.column_rules.select_rules(snapshot, is_branch, has_column) {
+            schema.attach_rules(&rules);
         }
         Ok(schema)
     }

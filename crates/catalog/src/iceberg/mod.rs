@@ -3,6 +3,7 @@
 mod avro;
 mod cache;
 mod column_metrics;
+mod column_rules;
 mod container;
 mod defaults;
 mod delete_entry;
@@ -26,6 +27,7 @@ mod view;
 pub(crate) use self::history::HistorySource;
 pub(crate) use self::manifest::Manifest;
 pub(crate) use cache::{ListKey, ManifestCache, find_current_list_key};
+pub use column_rules::select_current_rules;
 pub use container::decompress_avro_blocks;
 pub(crate) use manifest_list::{ManifestFile, ManifestList};
 pub(crate) use metadata::{CurrentState, Snapshot, TableMetadata, parse_document};

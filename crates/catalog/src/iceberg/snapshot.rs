@@ -57,10 +57,14 @@ impl PinnedSnapshot {
         cache: Arc<ManifestCache>,
     ) -> Result<Self> {
         cache.evict_suspect_manifests();
-        let metadata = match version {
-            TableVersion::Current => metadata,
-            TableVersion::Named(name) if metadata.refs.contains_key(name) => metadata,
-            _ => Arc::clone(cache.complete_metadata(&metadata).await?),
+        let is_reference = *version == TableVersion::Current
+            || matches!(version, TableVersion::Named(name) if metadata.refs.contains_key(name));
+        let needs_history = !is_reference
+            || (metadata.select_snapshot(version)?)
+                .is_some_and(|it| metadata.column_rules.needs_ancestors(it));
+        let metadata = match needs_history {
+            true => Arc::clone(cache.complete_metadata(&metadata).await?),
+            false => metadata,
         };
         let version = &cache.resolve_time(&metadata, version).await?;
         let schema = metadata.select_schema(version)?;

@@ -440,8 +440,5 @@ fn merge_consecutive_buckets(buckets: &[TaskIndex]) -> Vec<BucketRange> {
 }
 
 fn describe_panic(panic: &(dyn Any + Send)) -> DataFusionError {
-    let message = (panic.downcast_ref::<&str>().copied())
-        .or_else(|| panic.downcast_ref::<String>().map(String::as_str));
-    let message = format!("a task panicked: {}", message.unwrap_or("no message"));
-    wrap_error(shoal_core::Error::internal(message))
+    wrap_error(shoal_core::Error::from_panic("a task", panic))
 }

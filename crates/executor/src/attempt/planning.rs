@@ -1,9 +1,11 @@
 //! Runs the planning of a query on the compute threads, under an account of its own.
 
 use std::future::poll_fn;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::task::Poll;
 
-use shoal_core::{AccountLease, Priority, QueryId, Result, UserKey, WorkloadClass};
+use shoal_core::{AccountLease, Error, Priority, QueryId, Result, UserKey, WorkloadClass};
 use tokio::runtime::Handle;
 
 use crate::Executor;
@@ -41,7 +43,8 @@ impl Executor {
         let (runtime, mut planning) = (Handle::current(), Box::pin(planning));
         let job = poll_fn(move |context| {
             let _runtime = runtime.enter();
-            planning.as_mut().poll(context)
+            catch_unwind(AssertUnwindSafe(|| planning.as_mut().poll(context)))
+                .unwrap_or_else(|panic| Poll::Ready(Err(Error::from_panic("planning", &*panic))))
         });
         tokio::select! {
             (output, _) = self.pool.run_job(share, job) => output,

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use shoal_core::{AttemptError, ErrorKind, NodeId, QueryGraph, WorkloadClass};
+use shoal_core::{
+    AttemptError, ErrorKind, NodeId, Priority, QueryGraph, Result, UserKey, WorkloadClass,
+};
 use shoal_planner::{SplitOptions, split_plan};
 use tokio::sync::oneshot;
 
@@ -101,4 +103,18 @@ async fn attempt_that_runs_after_its_release_leaves_nothing_behind() {
     cluster.release_query();
     assert!(attempt.await.unwrap().row_count > 0);
     assert_eq!(executor.get_reserved_bytes(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn panic_in_planning_is_an_error() {
+    let cluster = Cluster::start();
+    let priority = Priority { class: WorkloadClass::Analyst, accepted_at_micros: 0 };
+    let planning = async { panic!("no such rule") };
+    let outcome: Result<()> =
+        cluster.executors[0].run_planning(QUERY_ID, priority, UserKey::default(), planning).await;
+    let error = outcome.unwrap_err();
+    assert_eq!(
+        (error.kind, &*error.message),
+        (ErrorKind::Internal, "planning panicked: no such rule")
+    );
 }

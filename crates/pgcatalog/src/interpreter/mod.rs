@@ -212,6 +212,7 @@ impl CompiledQuery {
                     let text = value.cast_to(&DataType::Utf8).map_err(convert_error)?;
                     compiler.parse_jsonb(Value::from_scalar(text)?)?
                 }
+                Some(ScalarValue::Dictionary(_, text)) => compile_parameter((index, Some(*text)))?,
                 _ => compile_parameter((index, value))?,
             };
             compiler.parameters.push(parameter);

@@ -170,10 +170,10 @@ impl FlightHandlers {
         };
         let parameters: Vec<_> = (parameter_types.into_iter().zip(1..))
             .map(|(data_type, number)| {
-                let is_jsonb = data_type == JSONB_PARAMETER_TYPE;
+                let is_text = matches!(data_type, JSONB_PARAMETER_TYPE | DataType::Utf8View);
                 Field::new(
                     format!("${number}"),
-                    if is_jsonb { DataType::Utf8 } else { data_type },
+                    if is_text { DataType::Utf8 } else { data_type },
                     true,
                 )
             })

@@ -4,14 +4,25 @@
 //! batch as failed if one statement fails. Consecutive `INSERT … VALUES` into one table are therefore staged.
 //! Any other statement commits them first, so that a pipeline may still hold any sequence of writes.
 
-use pgwire::messages::extendedquery::{MESSAGE_TYPE_BYTE_BIND, MESSAGE_TYPE_BYTE_PARSE};
+use pgwire::messages::extendedquery::{
+    MESSAGE_TYPE_BYTE_BIND, MESSAGE_TYPE_BYTE_CLOSE, MESSAGE_TYPE_BYTE_DESCRIBE,
+    MESSAGE_TYPE_BYTE_EXECUTE, MESSAGE_TYPE_BYTE_PARSE,
+};
 use pgwire::messages::response::TransactionStatus;
-use shoal_core::Error;
+use shoal_core::{Error, ErrorKind};
 use shoal_sql::{Query, STAGED_TABLE, Statement};
 
 use super::connection::Connection;
 use super::wire::Failure;
-use crate::writes::is_constant_insert;
+use crate::writes::is_values_insert;
+
+/// The messages that lead to a further statement before `Sync`.
+const CONTINUING_MESSAGE_TYPES: [u8; 4] = [
+    MESSAGE_TYPE_BYTE_BIND,
+    MESSAGE_TYPE_BYTE_DESCRIBE,
+    MESSAGE_TYPE_BYTE_EXECUTE,
+    MESSAGE_TYPE_BYTE_PARSE,
+];
 
 impl Connection {
     /// Returns whether `statement`, which a portal is about to run, may begin a batch.
@@ -19,10 +30,18 @@ impl Connection {
         if self.transaction.status != TransactionStatus::Idle || find_insert(statement).is_none() {
             return Ok(false);
         }
-        // A client can expect no reply before it has sent `Flush` or `Sync`.
-        self.wire.read_length().await?;
-        let next_type = self.wire.peek_message_type();
-        Ok(matches!(next_type, Some(MESSAGE_TYPE_BYTE_BIND | MESSAGE_TYPE_BYTE_PARSE)))
+        // A client can expect no reply before it has sent `Flush` or `Sync`. Drivers close a portal after a
+        // single statement, and a statement within a batch.
+        let next_type = self.wire.peek_type_after(MESSAGE_TYPE_BYTE_CLOSE).await?;
+        Ok(next_type.is_some_and(|it| CONTINUING_MESSAGE_TYPES.contains(&it)))
+    }
+
+    /// Returns whether `failure` is that of a statement whose subquery reads the table of the open batch.
+    /// It can run once [`Self::end_batch`] has committed that.
+    pub(super) fn is_blocked_by_batch(&self, failure: &Failure) -> bool {
+        self.transaction.status == TransactionStatus::Idle
+            && self.transaction.get_session().has_staged_rows()
+            && matches!(failure, Failure::Statement(it) if it.kind == ErrorKind::ActiveTransaction)
     }
 
     /// Commits the open batch, if there is one, unless `next` continues it or rolls it back.
@@ -60,7 +79,7 @@ impl Connection {
 
 fn find_insert(statement: &Statement) -> Option<&Query> {
     match statement {
-        Statement::Query(query) if is_constant_insert(query) => Some(query),
+        Statement::Query(query) if is_values_insert(query) => Some(query),
         _ => None,
     }
 }

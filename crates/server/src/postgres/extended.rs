@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::scalar::ScalarValue;
 use pgwire::api::Type;
 use pgwire::messages::data::{NoData, ParameterDescription};
@@ -214,6 +214,7 @@ impl Connection {
         for (index, slot) in self.get_statement(name)?.parameter_types.iter_mut().enumerate() {
             let inferred = inferred.get(index).map(|data_type| match *data_type {
                 JSONB_PARAMETER_TYPE => Type::JSONB,
+                DataType::Utf8View => Type::VARCHAR,
                 _ => get_parameter_type(data_type),
             });
             slot.get_or_insert(inferred.filter(|it| *it != Type::TEXT).unwrap_or(Type::UNKNOWN));

@@ -8,7 +8,7 @@ use datafusion::scalar::ScalarValue;
 use pgwire::api::Type;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_functions::decimals::parse_constant;
-use shoal_sql::{IntervalFields, JSONB_PARAMETER_TYPE, LiteralParser};
+use shoal_sql::{IntervalFields, JSONB_PARAMETER_TYPE, LiteralParser, create_text_parameter_type};
 use uuid::Uuid;
 
 use super::list_builder::ListBuilder;
@@ -33,6 +33,7 @@ pub(super) fn get_planner_type(parameter_type: &Type) -> Option<DataType> {
         data_type if *parameter_type == Type::UNKNOWN => Some(data_type),
         _ if *parameter_type == Type::JSONB => Some(JSONB_PARAMETER_TYPE),
         DataType::Utf8 if *parameter_type == Type::JSON => Some(DataType::LargeUtf8),
+        _ if *parameter_type == Type::TEXT => Some(create_text_parameter_type()),
         DataType::Utf8 => Some(DataType::Utf8View),
         _ if *parameter_type == Type::JSON_ARRAY => {
             Some(DataType::new_list(DataType::LargeUtf8, true))
@@ -55,6 +56,7 @@ pub(super) fn decode_parameter(
         match declared_type.and_then(get_planner_type) {
             Some(data_type)
                 if data_type.is_string()
+                    || *parameter_type == Type::TEXT
                     || data_type == JSONB_PARAMETER_TYPE
                     || *parameter_type == Type::JSON_ARRAY =>
             {

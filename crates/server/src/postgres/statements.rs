@@ -38,9 +38,16 @@ impl Connection {
         if let Some(query) =
             statement.get_query().filter(|_| !matches!(statement, Statement::CopyFrom { .. }))
         {
-            let describe =
-                self.service.describe(self.transaction.get_session(), query, declared_types);
-            let description = run_interruptibly(describe, &mut self.wire, &mut self.cancel).await?;
+            let description = loop {
+                let describe =
+                    self.service.describe(self.transaction.get_session(), query, declared_types);
+                match run_interruptibly(describe, &mut self.wire, &mut self.cancel).await {
+                    Err(failure) if self.is_blocked_by_batch(&failure) => {
+                        self.end_batch(None).await?
+                    }
+                    description => break description?,
+                }
+            };
             if let Some(error) = description.ambiguity_error.filter(|_| !allows_ambiguous_types) {
                 return Err(error.into());
             }
@@ -93,7 +100,17 @@ impl Connection {
         self.resolve_temporary_names(&statement).await?;
         let tag = match statement {
             Statement::Query(query) if query.get_write().is_some() => {
-                return Box::pin(self.run_write(query, parameters)).await;
+                let retry = self.transaction.get_session().has_staged_rows() && query.has_tables();
+                let retry = retry.then(|| (query.clone(), parameters.clone()));
+                return match (Box::pin(self.run_write(query, parameters)).await, retry) {
+                    (Err(failure), Some((query, parameters)))
+                        if self.is_blocked_by_batch(&failure) =>
+                    {
+                        self.end_batch(None).await?;
+                        Box::pin(self.run_write(query, parameters)).await
+                    }
+                    (outcome, _) => outcome,
+                };
             }
             Statement::Query(query) => {
                 return Ok(Outcome::Rows(self.run_query(query, parameters).await?));

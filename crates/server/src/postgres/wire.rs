@@ -135,6 +135,27 @@ impl Wire {
         Ok(self.peek_length())
     }
 
+    /// Returns the type of the next message that is not of `skipped_type`, or `None` if none starts within
+    /// [`READ_BYTES`]. No message is consumed.
+    pub(super) async fn peek_type_after(&mut self, skipped_type: u8) -> io::Result<Option<u8>> {
+        let mut offset = 0;
+        while offset < READ_BYTES {
+            match self.input.get(offset..).and_then(<[u8]>::first_chunk::<HEADER_BYTES>) {
+                Some(&[message_type, length @ ..]) if message_type == skipped_type => {
+                    offset += 1 + u32::from_be_bytes(length) as usize;
+                }
+                Some(&[message_type, ..]) => return Ok(Some(message_type)),
+                None => {
+                    self.flush().await?;
+                    if self.read_input().await? == 0 {
+                        break;
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+
     fn peek_length(&self) -> Option<usize> {
         let &[_, length @ ..] = self.input.first_chunk::<HEADER_BYTES>()?;
         Some(u32::from_be_bytes(length) as usize)

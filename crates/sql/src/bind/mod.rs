@@ -7,6 +7,7 @@
 mod calls;
 mod columns;
 mod ctes;
+mod declared_decimals;
 
 mod expression;
 mod from;
@@ -54,7 +55,7 @@ use self::trino::{Environment, rewrite_filtered_lookups};
 use crate::dialects::Dialect;
 use crate::optimize::project_volatile_calls;
 use crate::tables::TableSources;
-use crate::types::{Bound, CharType, Typer};
+use crate::types::{Bound, CharType, Modifier, Typer};
 use crate::{ColumnRule, Query, WriteAction};
 
 /// Binds one statement.
@@ -126,7 +127,9 @@ impl<'a> Binder<'a> {
         };
         // Trino widens a declared type to Iceberg's.
         if !is_new_table || self.typer.dialect != Dialect::Postgres {
-            columns.iter_mut().for_each(|it| it.rule = None);
+            // `query_result` reads the text types of a saved result.
+            let is_kept = |it: &ColumnRule| write.is_none() && it.is_text_type();
+            columns.iter_mut().for_each(|it| it.rule = it.rule.filter(is_kept));
         }
         // Trino leaves the filter of a row change as it is.
         if self.has_row_lookup && !write.is_some_and(|it| it.changes_rows()) {
@@ -147,7 +150,9 @@ impl<'a> Binder<'a> {
         for column in &mut query.columns {
             let char_rule = column.value.get_char_type().and_then(CharType::derive_column_rule);
             let other_rule = column.rule.filter(|it| !matches!(it, ColumnRule::CharLength(_)));
-            column.rule = char_rule.or(other_rule);
+            let is_varchar = column.value.sql_type.modifier == Modifier::Varchar
+                && self.typer.dialect == Dialect::Postgres;
+            column.rule = char_rule.or(is_varchar.then_some(ColumnRule::Varchar)).or(other_rule);
         }
         let convert = |(mut value, column): (Bound, &OutputColumn)| {
             if is_written {

@@ -7,10 +7,10 @@ use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use datafusion::sql::sqlparser::ast::{
     self, Select, SelectItem, SelectItemQualifiedWildcardKind, WildcardAdditionalOptions,
 };
-use itertools::Itertools;
 use shoal_core::ErrorKind;
 use shoal_functions::error::wrap_error;
 
+use super::declared_decimals::get_decimal_type;
 use super::expression::skip_parentheses;
 use super::grouping_sets::{GroupBy, has_grouping_sets};
 use super::keys::{Targets, remove_spellings};
@@ -117,35 +117,16 @@ impl Binder<'_> {
                 let column = self.bind_scalar_subquery(query)?;
                 (column.value, column.rule)
             }
-            ast::Expr::Array(array) if self.typer.dialect == Dialect::Postgres => {
-                let value = self.bind_expr(expr)?;
-                (value, Some(ColumnRule::FixedScale(self.has_one_declared_scale(&array.elem))))
-            }
             _ => {
                 let value = self.bind_expr(expr)?;
                 let rule = self.find_column_rule(expr, &value);
-                (value, rule)
+                let is_fixed = rule == Some(ColumnRule::FixedScale(false))
+                    && get_decimal_type(value.get_type()).is_some()
+                    && self.find_declared_decimal(expr).is_some();
+                (value, if is_fixed { Some(ColumnRule::FixedScale(true)) } else { rule })
             }
         };
         Ok(OutputColumn { rule, ..OutputColumn::new(name, value) })
-    }
-
-    /// Returns whether all `elements` of an array are references or casts of one `numeric(p, s)`.
-    fn has_one_declared_scale(&mut self, elements: &[ast::Expr]) -> bool {
-        let is_fixed = |rule| rule == Some(ColumnRule::FixedScale(true));
-        let mut types = elements.iter().map(|element| match skip_parentheses(element) {
-            ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_) => {
-                let value = self.bind_expr(element).ok()?;
-                is_fixed(self.find_column_rule(element, &value)).then(|| value.get_type().clone())
-            }
-            ast::Expr::Cast { data_type, .. }
-                if is_fixed(ColumnRule::from_type_name(data_type)) =>
-            {
-                self.typer.resolve_type_name(data_type).ok()
-            }
-            _ => None,
-        });
-        types.all_equal_value().is_ok_and(|it| it.is_some())
     }
 
     /// Returns the rule of the column that `expr` computes as `value`. Only a cast declares one, and only

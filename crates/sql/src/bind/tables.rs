@@ -11,6 +11,7 @@ use shoal_functions::decimals::get_arrow_scale;
 use shoal_functions::error::wrap_error;
 use shoal_functions::trino::types::{TYPE_KEY, TrinoType};
 
+use super::declared_decimals::get_decimal_type;
 use super::from::{BoundRelation, rename_columns};
 use super::{Binder, BoundQuery, OutputColumn};
 use crate::ColumnRule;
@@ -85,7 +86,7 @@ impl Binder<'_> {
         let plan = LogicalPlanBuilder::scan(scan_name, provider_as_source(table.clone()), None)?;
         let columns = plan.schema().iter().map(|column @ (_, field)| {
             let value = Bound { expr: Expr::from(column), sql_type: SqlType::from_field(field) };
-            let is_fixed = value.get_kind() == Kind::Decimal;
+            let is_fixed = get_decimal_type(value.get_type()).is_some();
             let rule = ColumnRule::from_field(field);
             let rule = rule.or(is_fixed.then_some(ColumnRule::FixedScale(true)));
             OutputColumn { rule, ..OutputColumn::new(field.name(), value) }

@@ -17,6 +17,7 @@ mod limits;
 mod listings;
 mod long_lists;
 mod mentions;
+mod nested_joins;
 mod outer_clauses;
 mod parser_steps;
 mod policies;
@@ -165,6 +166,11 @@ fn create_statement_parser(tokens: &[TokenWithSpan], dialect: Dialect) -> Result
     let tokens = match dialect {
         Dialect::Trino => tokens::rewrite_tokens(&trino::rewrite_tokens(tokens)?)?,
         Dialect::Postgres | Dialect::Spark => tokens::rewrite_tokens(tokens)?,
+    };
+    let tokens = match dialect {
+        Dialect::Postgres | Dialect::Trino => nested_joins::enclose_nested_joins(tokens),
+        // There a join needs no condition, and a cross join may have one.
+        Dialect::Spark => tokens,
     };
     let tokens = windows::rewrite_exclusions(tokens);
     let tokens = subqueries::wrap_listed_subqueries(tokens);

@@ -1,11 +1,14 @@
 //! The statements that a client may send.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::ast;
 use shoal_core::{Error, ErrorKind, QueryId, Result, split_namespace};
+
+use shoal_traversal::visit_expressions;
 
 use super::{TableMention, Write};
 use crate::TransactionModes;
@@ -307,6 +310,21 @@ impl Query {
     /// Returns whether the query names a table. Common table expressions don't count.
     pub fn has_tables(&self) -> bool {
         !self.parsed.tables.is_empty()
+    }
+
+    /// Returns whether any expression of the query has a subquery.
+    pub fn has_subquery(&self) -> bool {
+        let find_subquery = |expr: &ast::Expr| match expr {
+            ast::Expr::Exists { .. } | ast::Expr::InSubquery { .. } | ast::Expr::Subquery(_) => {
+                ControlFlow::Break(())
+            }
+            ast::Expr::Function(ast::Function {
+                args: ast::FunctionArguments::Subquery(_),
+                ..
+            }) => ControlFlow::Break(()),
+            _ => ControlFlow::Continue(()),
+        };
+        self.inspect_tree(|tree| visit_expressions(tree, find_subquery).is_break())
     }
 
     /// Returns whether the statement's outcome may depend on its session's temporary objects.

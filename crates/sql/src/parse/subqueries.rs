@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use super::tokens::get_keyword;
+use super::tokens::{get_keyword, insert_tokens};
 
 /// The parser takes the start of `IN ((SELECT …), …)` for the subquery of `IN`. So a list that starts
 /// with a subquery gets `coalesce(…, NULL)` around it.
@@ -40,9 +40,5 @@ pub(super) fn wrap_listed_subqueries(tokens: Vec<TokenWithSpan>) -> Vec<TokenWit
             );
         }
     }
-    let tokens = tokens.into_iter().enumerate().flat_map(|(index, current)| {
-        let (inserted, span) = (insertions.remove(&index).unwrap_or_default(), current.span);
-        inserted.into_iter().map(move |token| TokenWithSpan::new(token, span)).chain([current])
-    });
-    tokens.collect()
+    insert_tokens(tokens, insertions)
 }

@@ -1,5 +1,7 @@
 //! Tokens that the parser would take for something else.
 
+use std::collections::HashMap;
+
 use datafusion::sql::sqlparser::ast::{AccessExpr, Expr, ObjectName, Value};
 use datafusion::sql::sqlparser::keywords::{Keyword, RESERVED_FOR_TABLE_ALIAS};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Word};
@@ -284,6 +286,18 @@ fn starts_query(tokens: &[TokenWithSpan]) -> bool {
     let first = tokens.iter().map(|token| &token.token).find(|token| **token != Token::LParen);
     matches!(first, Some(Token::Word(word))
         if matches!(word.keyword, Keyword::SELECT | Keyword::VALUES | Keyword::WITH))
+}
+
+/// Inserts each value of `insertions` before the token at its index.
+pub(super) fn insert_tokens(
+    tokens: Vec<TokenWithSpan>,
+    mut insertions: HashMap<usize, Vec<Token>>,
+) -> Vec<TokenWithSpan> {
+    let tokens = tokens.into_iter().enumerate().flat_map(|(index, current)| {
+        let (inserted, span) = (insertions.remove(&index).unwrap_or_default(), current.span);
+        inserted.into_iter().map(move |token| TokenWithSpan::new(token, span)).chain([current])
+    });
+    tokens.collect()
 }
 
 pub(super) fn get_keyword(token: &Token) -> Keyword {

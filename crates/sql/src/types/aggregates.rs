@@ -24,8 +24,8 @@ use super::keys::{
     decode_ordered, encode_ordered, extract_sort_key, has_comparison_key, refuse_nested_keys,
 };
 use super::{
-    AggregateCall, Bound, Definition, Function, INTERVAL, Kind, SortKey, SqlType, TEXT, Typer,
-    call_builtin, call_function, call_kernel, create_list_type, create_signature_error,
+    AggregateCall, Bound, CharType, Definition, Function, INTERVAL, Kind, SortKey, SqlType, TEXT,
+    Typer, call_builtin, call_function, call_kernel, create_list_type, create_signature_error,
     create_unsupported_error,
 };
 
@@ -202,6 +202,16 @@ impl Typer {
 
     /// Binds an aggregate that builds JSON or a map from the array of a group's values, or of their pairs.
     pub(super) fn bind_collection(&self, mut call: AggregateCall) -> Result<Bound> {
+        if !matches!(call.name, "histogram" | "map_agg") {
+            return self.aggregate_collection(call);
+        }
+        let parts = [0, 1].map(|index| call.arguments.get(index));
+        let modifier = CharType::describe_entries(parts);
+        call.arguments = call.arguments.into_iter().map(Bound::trim_char).try_collect()?;
+        Ok(self.aggregate_collection(call)?.with_modifier(modifier))
+    }
+
+    fn aggregate_collection(&self, mut call: AggregateCall) -> Result<Bound> {
         let types = call
             .arguments
             .iter()
@@ -223,9 +233,9 @@ impl Typer {
             let convert = |it: &Bound| self.resolve_unknown(self.pad_char(it.clone())?);
             call.arguments = vec![self.bind_row(vec![convert(key)?, convert(value)?])?];
         }
-        let (call, char_type) =
+        let (call, modifier) =
             self.prepare_char_selection(AggregateCall { name: "array_agg", ..call })?;
-        let values = self.pad_char(self.bind_array_agg(call)?.with_char_type(char_type))?;
+        let values = self.pad_char(self.bind_array_agg(call)?.with_text_modifier(modifier))?;
         let kernel =
             if types.len() == 1 { builders::AGGREGATE } else { builders::AGGREGATE_OBJECT };
         let (kernel, value_type) = match name {

@@ -85,10 +85,9 @@ impl Typer {
                 self.call_on_pair(kernel, [left, right], [&INTERVAL, &DataType::Float64, &INTERVAL])
             }
             (Time, Plus | Minus, Interval) => {
-                // Arrow would take the carries of a long time field for nanoseconds.
-                let shift =
-                    interval::JUSTIFY_HOURS.call([self.convert(right, &INTERVAL)?], &INTERVAL)?;
-                Ok(left.cast_to(&TIME).map_expr(|time| binary_expr(time, operator, shift)))
+                let shift = self.convert(right, &INTERVAL)?;
+                let shift = if operator == Minus { -shift } else { shift };
+                call_kernel(interval::ADD_TO_TIME, [left.cast_to(&TIME).expr, shift], &TIME)
             }
             _ => Err(create_signature_error(&format!("operator {operator}"), [&left, &right])),
         }

@@ -9,7 +9,7 @@ use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, Operator, cast, lit};
 use itertools::Itertools;
 use shoal_functions::json::operators;
-use shoal_functions::{buckets, decimals, find_kernel, floats, lists, nested, series};
+use shoal_functions::{buckets, characters, decimals, find_kernel, floats, lists, nested, series};
 
 use super::common_type::Purpose;
 use super::keys::{
@@ -17,10 +17,11 @@ use super::keys::{
 };
 use super::rows::check_field_names;
 use super::{
-    Bound, INTERVAL, JSONB, Kind, Modifier, SqlType, TIMESTAMP, Typer, call_function, call_kernel,
-    create_case, create_list_type, create_signature_error, create_timestamptz_type,
+    Bound, CharType, INTERVAL, JSONB, Kind, Modifier, SqlType, TIMESTAMP, Typer, call_function,
+    call_kernel, create_case, create_list_type, create_signature_error, create_timestamptz_type,
     create_unsupported_error, is_stored,
 };
+use crate::dialects::Dialect;
 
 impl Typer {
     /// Binds `ARRAY[elements…]`.
@@ -51,7 +52,21 @@ impl Typer {
             return Err(create_signature_error(name, &arguments));
         }
         let (keys, values) = arguments.into_iter().tuples().unzip();
-        call_function("map", vec![self.bind_array(keys)?, self.bind_array(values)?])
+        self.bind_map_of_arrays(name, [self.bind_array(keys)?, self.bind_array(values)?])
+    }
+
+    /// Binds `map(keys, values)`.
+    pub(super) fn bind_map_of_arrays(&self, _: &str, arrays: [Bound; 2]) -> Result<Bound> {
+        let modifier = CharType::describe_entries(arrays.each_ref().map(Some));
+        let arrays = arrays.into_iter().map(Bound::trim_char).try_collect()?;
+        Ok(self.call_converting("map", arrays)?.with_modifier(modifier))
+    }
+
+    /// Binds `map_keys` or `map_values`.
+    pub(super) fn bind_map_parts(&self, name: &str, [map]: [Bound; 1]) -> Result<Bound> {
+        let index = usize::from(name == "map_values");
+        let char_type = map.sql_type.get_entry_types().and_then(|it| it[index].get_char_type());
+        Ok(self.call_converting(name, vec![map])?.with_char_type(char_type))
     }
 
     /// Returns the entries of a map as an array of rows.
@@ -100,9 +115,29 @@ impl Typer {
         values: &mut [&mut Bound],
         array_flags: &[bool],
     ) -> Result<()> {
+        let char_type = CharType::find_common(&values.iter().map(|it| &**it).collect_vec())
+            .filter(|_| self.dialect == Dialect::Postgres)
+            .map(|it| CharType { has_typmod: false, ..it });
+        let first = values.iter().find(|it| !it.is_unknown());
+        let is_varchar = first.is_some_and(|it| it.sql_type.modifier == Modifier::Varchar);
         for value in values.iter_mut() {
-            **value = value.clone().trim_char()?;
+            **value = match char_type {
+                Some(char_type) => self.convert_to_char(value.clone(), char_type)?,
+                None => value.clone().trim_char()?,
+            };
         }
+        self.convert_elements(name, values, array_flags)?;
+        let modifier = char_type.map(Modifier::Char).or(is_varchar.then_some(Modifier::Varchar));
+        values.iter_mut().for_each(|it| **it = it.clone().with_text_modifier(modifier));
+        Ok(())
+    }
+
+    fn convert_elements(
+        &self,
+        name: &str,
+        values: &mut [&mut Bound],
+        array_flags: &[bool],
+    ) -> Result<()> {
         let get_element = |value: &Bound, is_array: bool| match value.sql_type.get_element_type() {
             Some(sql_type)
                 if is_array && sql_type.kind == Kind::Text && self.converts_implicitly(value) =>
@@ -156,7 +191,8 @@ impl Typer {
                 Ordering::Greater => ("array_append", [true, false]),
             };
         self.unify_elements("operator ||", &mut [&mut left, &mut right], &array_flags)?;
-        call_function(name, vec![left, right])
+        let modifier = left.get_text_modifier();
+        Ok(call_function(name, vec![left, right])?.with_text_modifier(modifier))
     }
 
     /// Binds DataFusion's function `name`, which finds its second argument, or the elements of that, in an array.
@@ -196,6 +232,18 @@ impl Typer {
         mut arguments: Vec<Bound>,
     ) -> Result<Bound> {
         refuse_searched_type(arguments[0].get_type())?;
+        if arguments[0].is_untrimmed_char() {
+            match (name, &mut arguments[..]) {
+                ("array_max" | "array_min" | "array_sort", _) => {}
+                ("array_remove_all" | "array_replace_all", [array, value, ..]) => {
+                    array.expr = characters::MATCH_PADDING
+                        .call([array.expr.clone(), value.expr.clone()], array.get_type())?;
+                }
+                _ => {
+                    arguments = arguments.into_iter().map(Bound::trim_keeping_type).try_collect()?
+                }
+            }
+        }
         if !matches!(name, "array_max" | "array_min" | "array_sort")
             && has_equality_key(arguments[0].get_type())
         {
@@ -238,11 +286,10 @@ impl Typer {
     pub(crate) fn bind_subscript(&self, collection: Bound, key: Bound) -> Result<Bound> {
         match collection.get_kind() {
             Kind::Array => {
-                let char_type =
-                    collection.sql_type.get_element_type().and_then(|it| it.get_char_type());
+                let modifier = collection.get_text_modifier();
                 let element =
                     call_function("array_element", vec![collection, self.clamp_index(key, 0)?])?;
-                Ok(element.with_char_type(char_type))
+                Ok(element.with_text_modifier(modifier))
             }
             Kind::Row | Kind::Struct if let Some(name) = self.get_literal_text(&key) => {
                 self.bind_field(collection, name)
@@ -272,10 +319,7 @@ impl Typer {
     ) -> Result<Bound> {
         let start = self.clamp_index(start.unwrap_or(Bound::from_value(1.into())), 1)?;
         let stop = self.clamp_index(stop.unwrap_or(Bound::from_value(i32::MAX.into())), 0)?;
-        let char_type = array.get_char_type();
-        Ok(self
-            .bind_flat_function("array_slice", vec![array, start, stop])?
-            .with_char_type(char_type))
+        self.bind_flat_function("array_slice", vec![array, start, stop])
     }
 
     /// DataFusion counts a negative subscript from the end. In PostgreSQL it is out of bounds.
@@ -295,6 +339,13 @@ impl Typer {
         let Some([key_type, _]) = map.sql_type.get_entry_types().filter(|[it, _]| accepts_key(it))
         else {
             return Err(create_signature_error("a subscript or element_at", [map, &key]));
+        };
+        let key = match key_type.get_char_type() {
+            Some(_) => {
+                let operands = vec![key, Bound::create_element(key_type.clone())];
+                self.trim_compared_chars(operands)?.remove(0)
+            }
+            None => key,
         };
         let key = self.convert_like(key, &key_type)?;
         let converted = self.convert_operand(key.clone(), key_type.data_type)?;

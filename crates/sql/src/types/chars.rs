@@ -10,12 +10,13 @@ use itertools::Itertools;
 use shoal_functions::characters::{PAD_SPACES, PADDED_KEY, TRIM_SPACES};
 
 use super::arrays::map_scalars;
-use super::{AggregateCall, Bound, Kind, Modifier, SqlType, TEXT, Typer, call_kernel, is_constant};
+use super::{AggregateCall, Bound, Kind, Modifier, SqlType, TEXT, Typer, call_kernel};
 use crate::ColumnRule;
 use crate::dialects::Dialect;
+use crate::optimize::plans::any_node;
 
 /// The functions whose result consists of values of their first argument.
-const SELECTING_FUNCTIONS: [&str; 9] = [
+const SELECTING_FUNCTIONS: [&str; 11] = [
     "any_value",
     "array_agg",
     "first_value",
@@ -23,7 +24,9 @@ const SELECTING_FUNCTIONS: [&str; 9] = [
     "last_value",
     "lead",
     "max",
+    "max_by",
     "min",
+    "min_by",
     "nth_value",
 ];
 
@@ -79,6 +82,28 @@ impl CharType {
         }))
     }
 
+    /// That of a field in [`Modifier::CharFields`].
+    pub(super) const TRIMMED: Self =
+        Self { length: None, is_trimmed: true, is_foreign: false, has_typmod: false };
+
+    /// Returns the modifier of a row of Trino's dialect that has the trimmed `fields`.
+    pub(super) fn describe_fields(fields: &[Bound]) -> Modifier {
+        let indexes = fields.iter().positions(|it| it.get_char_type().is_some());
+        match indexes.filter_map(|index| 1_u64.checked_shl(index as u32)).sum() {
+            0 => Modifier::None,
+            mask => Modifier::CharFields(mask),
+        }
+    }
+
+    /// Returns the modifier of a map whose keys and values are the trimmed `parts`, or their elements.
+    pub(super) fn describe_entries(parts: [Option<&Bound>; 2]) -> Modifier {
+        let trim = |it| Self { is_trimmed: true, has_typmod: false, ..it };
+        match parts.map(|it| it?.get_char_type().map(trim)) {
+            [None, None] => Modifier::None,
+            char_types => Modifier::CharEntries(char_types),
+        }
+    }
+
     /// Returns the rule of a new table's column of this type. A foreign one becomes `text`.
     pub(crate) fn derive_column_rule(self) -> Option<ColumnRule> {
         let length = self.length.filter(|_| self.has_typmod).unwrap_or_default();
@@ -91,10 +116,14 @@ impl SqlType {
         if let Modifier::Char(char_type) = self.modifier { Some(char_type) } else { None }
     }
 
+    /// Returns whether this is text, or an array of text with any dimensions.
+    pub(super) fn has_text_scalars(&self) -> bool {
+        self.get_element_type().map_or(self.kind == Kind::Text, |it| it.has_text_scalars())
+    }
+
     /// Makes text, or an array of text, a `char_type`.
     pub(crate) fn with_char_type(self, char_type: Option<CharType>) -> Self {
-        let kind = self.get_element_type().map_or(self.kind, |it| it.kind);
-        match char_type.filter(|_| kind == Kind::Text) {
+        match char_type.filter(|_| self.has_text_scalars()) {
             Some(char_type) => self.with_modifier(Modifier::Char(char_type)),
             None => self,
         }
@@ -108,6 +137,20 @@ impl Bound {
 
     pub(crate) fn with_char_type(self, char_type: Option<CharType>) -> Self {
         Self { expr: self.expr, sql_type: self.sql_type.with_char_type(char_type) }
+    }
+
+    /// Returns the modifier of a `char(n)` or a `varchar`, or of an array of either.
+    pub(super) fn get_text_modifier(&self) -> Option<Modifier> {
+        Some(self.sql_type.modifier)
+            .filter(|it| matches!(it, Modifier::Char(_) | Modifier::Varchar))
+    }
+
+    /// Gives text, or an array of text, a result of [`Self::get_text_modifier`].
+    pub(crate) fn with_text_modifier(self, modifier: Option<Modifier>) -> Self {
+        match modifier.filter(|_| self.sql_type.has_text_scalars()) {
+            Some(modifier) => self.with_modifier(modifier),
+            None => self,
+        }
     }
 
     /// Returns whether this is a `char(n)` whose equal values can differ in their trailing spaces.
@@ -126,16 +169,20 @@ impl Bound {
 
     /// Removes the trailing spaces that the length of a `char(n)` restores.
     pub(crate) fn normalize_char(self) -> Result<Self> {
-        match self.get_char_type().filter(|it| it.length.is_some()) {
-            Some(it) => {
-                Ok(self.trim_char()?.with_char_type(Some(CharType { is_trimmed: true, ..it })))
-            }
+        match self.get_char_type().and_then(|it| it.length) {
+            Some(_) => self.trim_keeping_type(),
             None => Ok(self),
         }
     }
 
+    /// Removes the trailing spaces of a `char(n)`, which stays one.
+    pub(super) fn trim_keeping_type(self) -> Result<Self> {
+        let char_type = self.get_char_type().map(|it| CharType { is_trimmed: true, ..it });
+        Ok(self.trim_char()?.with_char_type(char_type))
+    }
+
     /// Removes the trailing spaces of text. A literal keeps its type.
-    fn trim_spaces(self) -> Result<Self> {
+    pub(super) fn trim_spaces(self) -> Result<Self> {
         match self.expr.as_literal().map(ScalarValue::try_as_str) {
             Some(Some(Some(text))) => {
                 let value = ScalarValue::from(text.trim_end_matches(' '));
@@ -174,17 +221,28 @@ pub(super) fn has_mixed_padding(subject: &Bound, items: &[Bound]) -> bool {
         && !items.iter().map(|it| it.get_char_type().is_some()).all_equal()
 }
 
+/// Returns whether `expr` has a column of its own query, or a correlated subquery.
+fn reads_column(expr: &Expr) -> bool {
+    any_node(expr, |node| match node {
+        Expr::ScalarSubquery(subquery) => !subquery.outer_ref_columns.is_empty(),
+        _ => matches!(node, Expr::Column(_)),
+    })
+}
+
 impl Typer {
-    /// Converts the constants of `value IN (list)` as PostgreSQL does: if there are several, they take the
-    /// text type of `value`.
+    /// Converts the items of `value IN (list)` that read no column as PostgreSQL does: if there are several,
+    /// they take the text type of `value`.
     pub(crate) fn convert_char_constants(&self, value: &Bound, list: &mut [Bound]) -> Result<()> {
-        let constants =
-            list.iter_mut().filter(|it| it.is_unknown() || is_constant(&it.expr)).collect_vec();
+        let constants = list.iter_mut().filter(|it| !reads_column(&it.expr)).collect_vec();
         if constants.len() > 1 && value.get_kind() == Kind::Text && !value.is_unknown() {
             for item in constants {
                 *item = match value.get_char_type() {
                     Some(_) => item.clone().trim_spaces()?,
-                    None if self.is_parameter_value(value) => continue,
+                    None if value.sql_type.modifier == Modifier::Varchar
+                        && self.is_parameter_value(value) =>
+                    {
+                        continue;
+                    }
                     None => item.clone().trim_char()?,
                 };
             }
@@ -215,11 +273,11 @@ impl Typer {
         }
     }
 
-    /// Returns the `char(n)` type of the values among which the aggregate or window function `call` selects.
+    /// Returns the text modifier of the values among which the aggregate or window function `call` selects.
     pub(crate) fn prepare_char_selection(
         &self,
         mut call: AggregateCall,
-    ) -> Result<(AggregateCall, Option<CharType>)> {
+    ) -> Result<(AggregateCall, Option<Modifier>)> {
         let mut values = match (call.name, &mut call.arguments[..], &mut call.order_by[..]) {
             ("lag" | "lead", [value, _, default], _) => vec![value, default],
             ("mode" | "percentile_disc", _, [key]) => vec![&mut key.value],
@@ -236,7 +294,10 @@ impl Typer {
                 **value = self.convert_to_char(value.clone(), char_type)?;
             }
         }
-        Ok((call, char_type))
+        // PostgreSQL's `min` and `max` take `text`.
+        let is_varchar = !matches!(call.name, "max" | "min")
+            && values.first().is_some_and(|it| it.sql_type.modifier == Modifier::Varchar);
+        Ok((call, char_type.map(Modifier::Char).or(is_varchar.then_some(Modifier::Varchar))))
     }
 
     /// Removes the trailing spaces of the `operands` of a comparison, if one is a `char(n)`.
@@ -247,10 +308,13 @@ impl Typer {
         // PostgreSQL converts a `varchar` to `char(n)`, but a `char(n)` to `text`.
         let trim = |operand: Bound| match operand {
             _ if char_types.is_empty() || operand.get_char_type().is_some() => operand.trim_char(),
+            _ if let Expr::Placeholder(placeholder) = &operand.expr => {
+                self.record_varchar_parameter(placeholder);
+                Ok(operand)
+            }
             _ if trims_text
                 || operand.is_unknown()
-                || operand.sql_type.modifier == Modifier::Varchar
-                || self.is_parameter_value(&operand) =>
+                || operand.sql_type.modifier == Modifier::Varchar =>
             {
                 operand.trim_spaces()
             }

@@ -33,7 +33,13 @@ impl Typer {
     /// Returns the type of a value that is one of `values`. `context` names the construct in errors.
     pub(crate) fn find_common_type(&self, values: &[&Bound], context: &str) -> Result<SqlType> {
         let common = self.unify_types(values.iter().copied(), Purpose::Selection, context)?;
-        Ok(common.with_char_type(CharType::find_common(values)))
+        // Each text type converts implicitly to the others, so PostgreSQL keeps the first.
+        Ok(match values.iter().find(|it| !it.is_unknown()).map(|it| it.sql_type.modifier) {
+            Some(Modifier::Varchar) if common.has_text_scalars() => {
+                common.with_modifier(Modifier::Varchar)
+            }
+            _ => common.with_char_type(CharType::find_common(values)),
+        })
     }
 
     /// The result is text if all `values` are untyped.
@@ -70,7 +76,7 @@ impl Typer {
             }
         }
         Ok(match typed.iter().map(|it| it.sql_type.modifier).all_equal_value() {
-            Ok(modifier @ (Modifier::PartitionValue | Modifier::TrinoJson | Modifier::Varchar)) => {
+            Ok(modifier @ (Modifier::PartitionValue | Modifier::TrinoJson)) => {
                 common.with_modifier(modifier)
             }
             _ => common,

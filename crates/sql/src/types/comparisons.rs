@@ -18,8 +18,8 @@ use super::chars::has_mixed_padding;
 use super::common_type::Purpose;
 use super::keys::extract_key;
 use super::{
-    Bound, Kind, TIMESTAMP, Typer, call_kernel, create_list_type, create_signature_error,
-    is_constant, list_exprs,
+    Bound, Kind, Modifier, TEXT, TIMESTAMP, Typer, call_kernel, create_list_type,
+    create_signature_error, is_constant, list_exprs,
 };
 
 /// DataFusion's optimiser rebuilds a chain of `OR` as a list, in quadratic time and with a stack frame
@@ -212,6 +212,14 @@ impl Typer {
                 value = self.convert_operand(value, DataType::Float64)?;
             }
             _ => {}
+        }
+        if value.get_char_type().is_some() && array.get_kind() == Kind::Array {
+            if array.sql_type.modifier == Modifier::Varchar {
+                array = array.trim_spaces()?;
+            } else if array.sql_type.has_text_scalars() && !self.is_parameter_value(&array) {
+                // The string literals of `ARRAY[…]` have become `text`.
+                array = array.cast_to(&create_list_type(TEXT));
+            }
         }
         match self.list_constant_elements(&array)? {
             Some(elements) if operator == Operator::Eq && !elements.is_empty() => {

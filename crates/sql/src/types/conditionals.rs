@@ -4,14 +4,15 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Case, Expr, Operator, lit, try_cast};
 use itertools::Itertools;
-use shoal_functions::{floats, lazy_coalesce};
+use shoal_functions::{extrema, floats, lazy_coalesce};
 
 use super::chars::has_mixed_padding;
-use super::keys::{decode_ordered, encode_ordered, has_comparison_key};
+use super::keys::{get_sort_key, has_comparison_key};
 use super::{
-    Bound, CharType, Kind, SqlType, Typer, call_builtin, call_kernel, create_case,
+    Bound, CharType, Kind, Modifier, SqlType, Typer, call_builtin, call_kernel, create_case,
     create_unsupported_error, list_exprs,
 };
+use crate::dialects::Dialect;
 
 /// DataFusion plans this many levels of `CASE` and `coalesce` in a time that doubles with each.
 const MAX_PLAIN_DEPTH: usize = 3;
@@ -50,9 +51,11 @@ impl Typer {
             // Without a subject, DataFusion also traverses the conditions to derive the nullability.
             subject_key = Some(Box::new(lit(true)));
         }
-        // PostgreSQL considers the type of `ELSE` first, which decides between `char(n)` and text.
+        // PostgreSQL considers the type of `ELSE` first, which decides among the text types.
         let mut values = results.iter().collect_vec();
-        if values.len() > conditions.len() && values.iter().any(|it| it.get_char_type().is_some()) {
+        if values.len() > conditions.len()
+            && values.iter().any(|it| it.get_text_modifier().is_some())
+        {
             values.rotate_right(1);
         }
         let mut sql_type = self.find_common_type(&values, "CASE")?;
@@ -87,6 +90,24 @@ impl Typer {
             (Kind::Integer | Kind::Decimal | Kind::Numeric, Kind::Float) => {
                 self.coerce(value, &SqlType::DOUBLE)?
             }
+            (Kind::Unknown | Kind::Text, Kind::Text)
+                if let Some(other_type) = other.get_char_type()
+                    && (value.is_unknown() || value.sql_type.modifier == Modifier::Varchar) =>
+            {
+                let char_type =
+                    CharType { length: None, is_trimmed: false, has_typmod: false, ..other_type };
+                self.resolve_unknown(value)?.with_char_type(Some(char_type))
+            }
+            // The comparison is of `text`.
+            (Kind::Text, Kind::Text | Kind::Unknown)
+                if value.sql_type.modifier == Modifier::Varchar
+                    || value.get_char_type().is_some_and(|it| !it.is_foreign)
+                        && self.dialect == Dialect::Postgres
+                        && !other.is_unknown()
+                        && other.get_text_modifier().is_none() =>
+            {
+                value.trim_char()?.with_modifier(Modifier::None)
+            }
             _ => self.resolve_unknown(self.convert_like(value, &other.sql_type)?)?,
         };
         // DataFusion's function returns the common type, and compares the bits of intervals and floats.
@@ -108,15 +129,19 @@ impl Typer {
         if sql_type.data_type.is_nested() {
             return Err(create_unsupported_error(format!("{name} of arrays or rows")));
         }
-        let values = values
-            .into_iter()
-            .map(|expr| encode_ordered(Bound { expr, sql_type: sql_type.clone() }));
-        let values: Vec<_> = values.try_collect()?;
-        let encoded_type = values[0].sql_type.clone();
-        decode_ordered(
-            Bound { expr: call_builtin(name, list_exprs(values)), sql_type: encoded_type },
-            &sql_type.data_type,
-        )
+        let element = Bound::create_element(sql_type.clone());
+        let expr = match get_sort_key(&element)? {
+            // Among equal values, such as 1.0 and 1.00, PostgreSQL returns the first.
+            Expr::ScalarFunction(key)
+                if self.dialect == Dialect::Postgres || sql_type.kind != Kind::Float =>
+            {
+                let key_marker = key.args[key.args.len() - 1].clone();
+                let arguments = values.into_iter().chain([lit(name), lit(key.name()), key_marker]);
+                extrema::SELECT.call(arguments, &sql_type.data_type)?
+            }
+            _ => call_builtin(name, values),
+        };
+        Ok(Bound { expr, sql_type })
     }
 }
 

@@ -55,6 +55,7 @@ pub(crate) use self::literals::is_constant;
 pub(crate) use self::numeric::NUMERIC;
 pub(crate) use self::numeric_columns::ValueOrigin;
 use self::parameters::Parameters;
+pub use self::parameters::create_text_parameter_type;
 pub(crate) use self::rows::check_field_names;
 pub(crate) use self::signatures::{Resolution, are_partition_values};
 pub(crate) use self::sql_type::*;

@@ -13,6 +13,11 @@ use shoal_functions::json::binary::NORMALIZE;
 
 use super::{Bound, JSONB, Kind, Modifier, SqlType, TEXT, Typer, call_kernel};
 
+/// Returns the type of a parameter that its client declared as `text`. A `Utf8View` parameter is `varchar`.
+pub fn create_text_parameter_type() -> DataType {
+    DataType::Dictionary(DataType::Int8.into(), DataType::Utf8.into())
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Parameters {
     /// A parameter without a declared type is `None` until its first use sets a typed NULL.
@@ -56,6 +61,12 @@ impl Typer {
             Some(value) if value.data_type() == JSONB && !self.is_in_catalog_query => {
                 call_kernel(NORMALIZE, [lit(value.cast_to(&TEXT)?)], &JSONB)?
             }
+            Some(value @ ScalarValue::Dictionary(..)) => {
+                Bound::from_value(convert_text_parameter(value))
+            }
+            Some(value @ ScalarValue::Utf8View(_)) => {
+                Bound::from_value(value.clone()).with_modifier(Modifier::Varchar)
+            }
             Some(value) => Bound::from_value(value.clone()),
         };
         Ok(match self.parameters.inferred_flags.get(index) {
@@ -72,12 +83,21 @@ impl Typer {
     }
 
     pub(super) fn is_parameter_value(&self, value: &Bound) -> bool {
-        self.parameters
-            .values
-            .borrow()
-            .iter()
-            .flatten()
-            .any(|it| Some(it) == value.expr.as_literal())
+        let Some(literal) = value.expr.as_literal() else { return false };
+        self.parameters.values.borrow().iter().flatten().any(|it| match it {
+            ScalarValue::Dictionary(..) => {
+                literal.data_type() == TEXT && it.try_as_str() == literal.try_as_str()
+            }
+            _ => it == literal,
+        })
+    }
+
+    /// For a parameter beside a `char(n)`. A client may declare the type that it is told, and as `text` the
+    /// value's trailing spaces would count.
+    pub(super) fn record_varchar_parameter(&self, placeholder: &Placeholder) {
+        if let Some(index) = parse_index(&placeholder.id) {
+            self.parameters.values.borrow_mut()[index].get_or_insert(ScalarValue::Utf8View(None));
+        }
     }
 
     /// Text stays as untyped as a string literal, so that a later use can convert it.
@@ -131,6 +151,10 @@ impl Typer {
         let values = self.parameters.values.borrow();
         values.iter().map(|it| it.as_ref().map_or(DataType::Utf8, ScalarValue::data_type)).collect()
     }
+}
+
+fn convert_text_parameter(value: &ScalarValue) -> ScalarValue {
+    ScalarValue::Utf8View(value.try_as_str().flatten().map(str::to_owned))
 }
 
 fn parse_index(name: &str) -> Option<usize> {

@@ -154,7 +154,6 @@ impl Typer {
             type_name if let Some(target) = find_concrete_type(type_name) => {
                 self.convert_operand(value, target.data_type)
             }
-            "array" if name == "array_to_string" => Ok(self.pad_char(value)?.normalize()),
             _ => value.normalize().normalize_char(),
         };
         let mut arguments: Vec<_> =
@@ -196,12 +195,17 @@ impl Typer {
                 });
                 fields_with_udf(&fields.collect_vec(), &**function).ok()
             });
+        // An array function returns the values of its arguments.
+        let modifier = arguments.iter().find_map(|it| it.get_text_modifier());
+        let has_array = arguments.iter().any(|it| it.get_kind() == Kind::Array);
         for (value, field) in arguments.iter_mut().zip(expected_fields.unwrap_or_default()) {
             if value.is_unknown() || shoal_functions::decimals::contains_numeric(value.get_type()) {
                 *value = self.convert_operand(value.clone(), field.data_type().clone())?;
             }
         }
-        call_function(name, arguments)
+        let result = call_function(name, arguments)?;
+        let keeps_values = has_array || name == "array_repeat";
+        Ok(result.with_text_modifier(modifier.filter(|_| keeps_values)))
     }
 }
 

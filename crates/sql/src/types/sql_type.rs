@@ -124,6 +124,10 @@ pub(crate) enum Modifier {
     None,
     /// `char(n)`, or an array of it.
     Char(CharType),
+    /// A map whose keys or values are `char(n)`. They are trimmed.
+    CharEntries([Option<CharType>; 2]),
+    /// A row of Trino's dialect, with one bit for each field that is a trimmed `char(n)`.
+    CharFields(u64),
     /// `varchar`, which differs from `text` only in a comparison with `char(n)`.
     Varchar,
     /// Text from the path of a Parquet directory. The values decide the type of such a column, so it
@@ -209,21 +213,32 @@ impl SqlType {
 
     /// Returns the type of `field`, which is the part at `index` of this array or row.
     pub(crate) fn get_part_type(&self, index: usize, field: &Field) -> Self {
-        match self.trino_type.as_ref().and_then(|it| it.list_parts().get(index).copied()) {
-            Some(trino_type) => Self::from_field(field).with_trino_type(trino_type.clone()),
-            None => Self::from_field(field),
-        }
+        let part_type =
+            match self.trino_type.as_ref().and_then(|it| it.list_parts().get(index).copied()) {
+                Some(trino_type) => Self::from_field(field).with_trino_type(trino_type.clone()),
+                None => Self::from_field(field),
+            };
+        let is_char = matches!(self.modifier, Modifier::CharFields(mask) if mask.unbounded_shr(index as u32) & 1 == 1);
+        part_type.with_char_type(is_char.then_some(CharType::TRIMMED))
     }
 
     /// Returns the types of the keys and of the values, or `None` unless this is a map.
     pub(crate) fn get_entry_types(&self) -> Option<[Self; 2]> {
         let DataType::Map(entries, _) = &self.data_type else { return None };
         let DataType::Struct(fields) = entries.data_type() else { return None };
-        Some([0, 1].map(|index| Self::new(fields[index].data_type().clone())))
+        let char_types = if let Modifier::CharEntries(it) = self.modifier { it } else { [None; 2] };
+        Some(
+            [0, 1]
+                .map(|it| Self::new(fields[it].data_type().clone()).with_char_type(char_types[it])),
+        )
     }
 
     pub(crate) fn create_array_type(&self) -> Self {
-        Self::new(create_list_type(self.data_type.clone())).with_char_type(self.get_char_type())
+        let array_type = Self::new(create_list_type(self.data_type.clone()));
+        match self.modifier {
+            Modifier::Varchar => array_type.with_modifier(Modifier::Varchar),
+            _ => array_type.with_char_type(self.get_char_type()),
+        }
     }
 
     /// Replaces an Arrow type that only DataFusion's functions or a table's columns have.

@@ -59,6 +59,7 @@ impl Typer {
         name: &str,
         mut arguments: Vec<Bound>,
     ) -> Result<Bound> {
+        arguments[0] = self.pad_char(arguments[0].clone())?;
         if arguments[0].sql_type.get_element_type().is_some_and(|it| !it.data_type.is_nested()) {
             arguments[0] =
                 map_elements(arguments[0].clone(), |it| self.convert_to_output_text(it))?;

@@ -242,6 +242,8 @@ impl Typer {
             match self.evaluate_constant(&count.expr)? {
                 Some(ScalarValue::Int64(Some(value))) => {
                     count.expr = lit(value);
+                    // The offset 0 selects the current row, even if its value is NULL.
+                    call.null_treatment.take_if(|_| value == 0);
                     if matches!(call.name, "nth_value" | "ntile") {
                         window::expect_positive(call.name, value)?;
                     }

@@ -56,7 +56,9 @@ pub fn define_columns(source: &Schema, write: Option<&Write>) -> Result<SchemaRe
         // A view's source may get values with a greater scale.
         let is_view = write.is_some_and(|it| matches!(it.action, WriteAction::CreateView { .. }));
         let arrow_scale = field.metadata().get(ARROW_SCALE_KEY).filter(|_| !is_view);
-        let rule = ColumnRule::from_field(field).filter(|_| definition.is_some());
+        // A saved result has the padding of `char(n)`, which a comparison must ignore.
+        let rule = ColumnRule::from_field(field)
+            .filter(|it| definition.is_some() || write.is_none() && it.is_text_type());
         let mut field = Field::new(&name, data_type, !required_names.contains(&name));
         if let Some(interval_type) = interval_type {
             field.metadata_mut().insert(TRINO_TYPE_KEY, interval_type.as_str());

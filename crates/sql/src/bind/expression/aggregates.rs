@@ -32,8 +32,8 @@ impl Binder<'_> {
         // The other arguments only select among the values of the first.
         let has_partition_values =
             are_partition_values(call.arguments.get(..1).unwrap_or_default());
-        let (call, char_type) = self.typer.prepare_char_selection(call)?;
-        let result = self.typer.bind_aggregate(function, call)?.with_char_type(char_type);
+        let (call, modifier) = self.typer.prepare_char_selection(call)?;
+        let result = self.typer.bind_aggregate(function, call)?.with_text_modifier(modifier);
         Ok(inherit_modifier(self.register_calls(result)?, has_partition_values))
     }
 
@@ -47,9 +47,9 @@ impl Binder<'_> {
             return Ok(None);
         }
         let (_, call) = self.resolve_aggregate("array_agg", syntax)?;
-        let (call, char_type) = self.typer.prepare_char_selection(call)?;
+        let (call, modifier) = self.typer.prepare_char_selection(call)?;
         let element = self.typer.bind_aggregated_element(call, position)?;
-        self.register_calls(element.with_char_type(char_type)).map(Some)
+        self.register_calls(element.with_text_modifier(modifier)).map(Some)
     }
 
     /// Replaces each aggregate or window function in `result` with the column that computes it.

@@ -70,9 +70,9 @@ pub(super) const FUNCTIONS: &[Function] = &[
     define("array_max", "array", Sql("CASE WHEN list_length(array_compact(x1)) = list_length(x1) THEN list_max(x1) END")),
     define("array_min", "array", Sql(r#"CASE WHEN list_length(array_compact(x1)) = list_length(x1) THEN "$array_min"(x1) END"#)),
     define("$array_min", "array", rule!(bind_array_selection)),
-    define("map", "any, any", Builtin),
-    define("map_keys", "any", Builtin),
-    define("map_values", "any", Builtin),
+    define("map", "any, any", rule!(bind_map_of_arrays)),
+    define("map_keys", "any", rule!(bind_map_parts)),
+    define("map_values", "any", rule!(bind_map_parts)),
     define("map_entries", "any", rule!(bind_entries)),
 
     // Other scalar functions

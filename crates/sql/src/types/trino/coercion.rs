@@ -110,7 +110,11 @@ impl Typer {
         match self.dialect {
             Dialect::Trino => {
                 let common = self.find_common_trino_type(values.iter().copied(), construct)?;
-                Ok(SqlType::from_trino_type(common).with_char_type(CharType::find_common(values)))
+                // The trailing spaces of any other text count.
+                let is_char = |it: &&Bound| it.get_char_type().is_some() || it.get_type().is_null();
+                let char_type =
+                    CharType::find_common(values).filter(|_| values.iter().all(is_char));
+                Ok(SqlType::from_trino_type(common).with_char_type(char_type))
             }
             _ => self.find_common_type(values, construct),
         }
@@ -189,6 +193,8 @@ impl Typer {
 
     pub(crate) fn bind_trino_row(&self, fields: Vec<Bound>) -> Result<Bound> {
         let row_type = Row(fields.iter().map(|it| (None, it.get_trino_type())).collect());
-        Ok(self.bind_row(fields)?.with_trino_type(row_type))
+        let modifier = CharType::describe_fields(&fields);
+        let fields = fields.into_iter().map(Bound::trim_char).try_collect()?;
+        Ok(self.bind_row(fields)?.with_trino_type(row_type).with_modifier(modifier))
     }
 }
