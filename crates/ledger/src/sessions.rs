@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::future::try_join;
-use shoal_core::{QueryId, Result};
+use shoal_core::{Error, ErrorKind, QueryId, Result};
 
 use crate::codec::{decode_record, encode_record};
 use crate::{Ledger, ListEntry, Period, ResultFile, keys};
@@ -43,7 +43,8 @@ impl SessionVersion {
 
 impl Ledger {
     /// Stores the `state` of a session of `user`, whose tables have the files of `owner_ids`. Returns
-    /// `false` if `version` has another. No other call may pass an equal `state`.
+    /// `false` if `version` has another. No other call may pass an equal `state`. Only after
+    /// [`ErrorKind::UnknownOutcome`] may a failed call have stored it.
     pub async fn create_session_state(
         &self,
         version: SessionVersion,
@@ -60,7 +61,13 @@ impl Ledger {
         let record = encode_record(&user, state);
         let _allowance = self.charge_file_budget(record.len() as u64).await?;
         try_join(write_marker, self.renew_session(previous, owner_ids)).await?;
-        Ok(self.store.create(&version.format_key(), record).await?.is_none())
+        let other = self.store.create(&version.format_key(), record).await.map_err(|error| {
+            let message = format!(
+                "it is unknown whether the session's temporary objects have changed, so check before you repeat the statement: {error}"
+            );
+            Error::new(ErrorKind::UnknownOutcome, message)
+        })?;
+        Ok(other.is_none())
     }
 
     /// Keeps the states from `version` on, and the files of `owner_ids`, for their retention from now.

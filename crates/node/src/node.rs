@@ -319,6 +319,14 @@ impl Node {
             analyst_runtime: analyst_threads.get_handle().clone(),
         }));
 
+        // A backup without this key could not tell a Trino client that its write's outcome is unknown.
+        if options.allows_writes
+            && has_joined
+            && let Err(error) = ledger.get_or_create_token_key(rand::random()).await
+        {
+            tracing::warn!(%error, "cannot create the ledger's token key");
+        }
+
         let mut tasks = JoinSet::new();
         tasks.spawn(broadcast_epochs(catalog.get_damaged_files(), cluster.clone()).map(Ok));
         tasks.spawn(record_damaged_files(catalog.get_damaged_files(), ledger.clone()).map(Ok));

@@ -177,3 +177,30 @@ def test_second_store_outage_that_delays_a_release_fails_no_query(start_pair, st
         assert get_status(successor, query_id)["state"] == "running"
         time.sleep(0.5)
     assert get_status(successor, query_id)["state"] == "running"
+
+
+def test_flight_insert_whose_state_is_unconfirmed_has_an_unknown_outcome(binary_directory, store):
+    is_armed, is_cut = threading.Event(), threading.Event()
+
+    def create_reply(request, body):
+        if is_armed.is_set() and request.command == "PUT" and ".session-" in request.path:
+            is_cut.set()
+            forward_request(store, request, body)
+        return THROTTLED_REPLY if is_cut.is_set() else forward_request(store, request, body)
+
+    with LocalNodes(binary_directory, store.root, "s3:/") as nodes:
+        node = start_proxied_node(nodes, store, create_reply, "--flight-listen=127.0.0.1:0")
+        with dbapi.connect(f"grpc://{node['flight']}", autocommit=True) as it, it.cursor() as cursor:
+            cursor.execute("CREATE TEMP TABLE kept (n bigint)")
+            is_armed.set()
+            with pytest.raises(dbapi.Error, match="40003"):
+                cursor.execute("INSERT INTO kept VALUES (1)")
+            is_armed.clear()
+            is_cut.clear()
+            assert cursor.execute("SELECT n FROM kept").fetchall() == [(1,)]
+
+
+def test_node_that_allows_writes_stores_the_token_key_before_any_backup(binary_directory, tmp_path):
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        nodes.start_node("--allow-writes")
+        assert (tmp_path / "ledger/token-key").exists()
