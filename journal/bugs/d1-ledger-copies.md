@@ -14,13 +14,24 @@ committed a write that had been cancelled. It needed no `--allow-writes`.
 - Files are deleted only after a read of the table ([D2](d2-repeated-commit.md)).
 - Gossip carries `--allow-writes`, and a write's group has only such nodes, of the other class if need be. Any node may drive or cancel a write.
 
-**Open.** After such a rollback, a cancelled creation, drop or rename, or a write that a read-only node cancelled, has no trace and commits.
+**Writes without a trace** committed after such a rollback, although they had been cancelled. A failed creation now leaves the marker too. A statement without files has no place for one, so it gets `40003`
+at a node that never saw the accepting one, unless its commit had begun. That costs a `DROP` that a stop of all nodes interrupts, and an empty file for each failed creation until its result expires.
+
+**Open.** A write that a read-only node cancelled has no trace and commits.
 
 **Rejected.** The URL alone misses a restore in place. Requiring a node that has run since the accept would end every write with `40003` after a restart of all nodes.
 
 **Tests.** `writes/test_ledger_copies.py`.
 
 **Cost.** Two `HEAD` requests to the ledger for each write. A write that is running during a move of the ledger, or a `chown` of a local one, ends with `40003`.
+
+## Finds of a later tester (a model)
+
+| Bug | Cause | Fix | Test in `writes/test_ledger_copies.py` |
+|---|---|---|---|
+| After a rollback in place, a repeated keyed `INSERT` applied twice | A snapshot's key counted only if another ledger had written it | It counts until it expires, whichever ledger wrote it | `test_keyed_write_is_not_repeated_after_a_rollback` |
+| A write whose accept record a peer stored always got `40003` | The peer got a copy of the header from before the identity was added | It is added when the write is planned | `test_write_whose_accept_record_a_peer_stores_is_no_copy` |
+| A node of `1ef05d79` finished a new node's replacement, and lost a concurrent `INSERT` | It ignored `read_snapshot_id` | Such a first step requires a feature. An old node then cannot end that write, so a new one must | `test_conflict_check_of_a_replacement_is_a_required_feature` |
 
 ## Regression: takeovers on the original ledger ended with `40003`
 

@@ -9,8 +9,9 @@ and so did a whole new table. A copy of a commit at that node also reported a fa
 If most peers have files there, it withdraws, and the task or statement moves. A commit also checks that each local file exists.
 The checks avoid the directories that the write's own tasks create, since an NFS client caches their absence (not run on NFS).
 
-**Open.** In a lake without any file, no node looks different from its peers. Asking them after the first write would show a difference, but with two nodes not
-whose fault it is, and their cached absence would look the same on NFS. The test's case `empty` is expected to fail.
+**An empty lake.** There no node looks different from its peers. So before a creation in it, a node writes a probe file with a new name, which no NFS client has cached as absent, and asks some peers to read it.
+If none finds it, the task fails and moves. Of three nodes, one with the mount then writes the table. Of two, neither can know whose mount is missing, so the statement fails with that cause.
+A first version probed for each new schema, and failed on a healthy node whose only peer lacked the mount.
 
 **Test.** `writes/test_misconfigured_nodes.py`.
 

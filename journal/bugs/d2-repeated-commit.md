@@ -36,6 +36,11 @@ which also keeps an uncertain `DROP` of a renamed table from succeeding. REST's 
 
 **Fix.** `IF NOT EXISTS` succeeds whichever table has the name, so it does not search. A search that finds the UUID ignores other tables' errors.
 
-**Open.** Without `IF NOT EXISTS`, the unavailable table may be the created one under a new name, and no catalog looks up a UUID. Reporting `42P07` would bring the false failure back.
+Skipping the search made a repeated `IF NOT EXISTS … AS` report no rows if its table had been renamed and the name reused. So a creation with files searches again, and the search needs less:
 
-**Tests.** `test_losing_creation_with_if_not_exists_needs_no_other_table`, and the expected failure after it.
+- A REST server writes a metadata file into the new table's directory. If the node finds none with its UUID there, and finds the winner's, the creation has not applied.
+- In the other catalogs only a pointer into that directory is followed, so no other table's file is read.
+
+**Open.** A node with only vended credentials cannot list that directory, and an unavailable lookup may be the created table under a new name. Reporting `42P07` would bring the false failure back.
+
+**Tests.** `test_losing_creation_with_if_not_exists_needs_no_other_table`, and the three tests after it.

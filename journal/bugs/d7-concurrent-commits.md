@@ -18,7 +18,10 @@
 
 **K1.** The table specification's "File System Tables" commits by a rename that must not overwrite, and calls that unsafe in object stores and local file systems.
 Java checks that the target is absent and then renames, so no request of another writer can stop it. But its temporary file exists throughout, so the overwrite can be awaited and detected.
-A temporary file may also be left behind, so the wait needs a limit. **Open:** a rename that takes over 5 s still overwrites a confirmed commit.
+A temporary file may also be left behind, so the wait needs a limit. That left a rename of over 5 s to overwrite a confirmed commit.
+Now a node that may write deletes such a file, which makes Java's rename fail and its commit repeat, and reads the table again. Other nodes confirm nothing until then.
+On a local disk that is atomic (`test_stalled_rename_cannot_overwrite_a_confirmed_commit`; not run with Java itself). It costs 5 s once for each abandoned temporary file, and 10 s on an object store, where a node needs the right to delete it.
+**Open:** an object store's rename is a copy, and a copy that has begun outlasts its source. Shoal waits 5 s for it. Never deleting would close that, but each abandoned file would then block all writes.
 
 **K2.** REST's `dropTable` and `renameTable` have no requirements, and neither Glue's `DeleteTable` nor Hive's `drop_table` has a version. Glue has no rename either.
 There the schema is listed before and after, and the table's UUID under a new name is reported with `40003`. **Open:** if the table is dropped and created again within the

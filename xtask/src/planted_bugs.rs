@@ -162,13 +162,13 @@ const PLANTED_WRITE_BUGS: [PlantedBug; 12] = [
     PlantedBug {
         name: "an unknown outcome deletes the files",
         path: "crates/commit/src/unused_files.rs",
-        edits: &[("Err(error) if error.kind == ErrorKind::UnknownOutcome => return Ok(()),", "")],
+        edits: &[("Err(error) if error.kind == ErrorKind::UnknownOutcome => return Ok(None),", "")],
     },
     PlantedBug {
         name: "steps that replace expired ones delete files",
         path: "crates/commit/src/unused_files.rs",
         edits: &[(
-            "if !ledger.is_write_step_original(*query_id, steps.len() - 1).await? {",
+            "if !ledger.is_write_step_original(*query_id, *last_step_index).await? {",
             "if false {",
         )],
     },

@@ -7,6 +7,7 @@ use shoal_core::Result;
 use shoal_sql::View;
 use shoal_storage::Storage;
 
+use crate::commit::MetadataFiles;
 use crate::format::TableSource;
 use crate::iceberg::{ManifestCache, TableMetadata};
 use crate::metastore::{
@@ -57,7 +58,7 @@ pub(crate) trait Backend: Send + Sync {
     /// Returns whether [`Self::poll_table`] is worth calling for a table that has not been seen to change.
     fn has_cheap_polls(&self) -> bool;
 
-    fn create_committer(&self) -> Arc<dyn Committer>;
+    fn create_committer(&self, files: &MetadataFiles) -> Arc<dyn Committer>;
 
     /// Answers from a lookup that this node begins during this call, unless `kind` is [`LookupKind::RecentDigest`].
     async fn answer_peer(

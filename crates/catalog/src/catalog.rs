@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::backend::{
     Backend, ObjectKind, TableState, is_valid_name, open_backend, open_metastore,
 };
-use crate::commit::{CommitRouter, report_missing_catalog};
+use crate::commit::{CommitRouter, MetadataFiles, report_missing_catalog};
 use crate::format::{ColumnIds, TableFormat, TableSource};
 use crate::iceberg::{
     ManifestCache, MetadataTable, MetadataTableKind, NewFile, PinnedSnapshot, TableMetadata,
@@ -130,8 +130,9 @@ impl Catalog {
 
     /// Returns the writing side of all catalogs.
     pub fn create_committer(&self) -> Arc<dyn Committer> {
+        let files = MetadataFiles::new(self.manifests.storage.clone());
         let committers =
-            self.members.iter().map(|it| (it.name.clone(), it.backend.create_committer()));
+            self.members.iter().map(|it| (it.name.clone(), it.backend.create_committer(&files)));
         Arc::new(CommitRouter(committers.collect()))
     }
 

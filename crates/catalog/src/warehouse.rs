@@ -10,7 +10,7 @@ use shoal_core::{ErrorKind, Result};
 use shoal_storage::Storage;
 
 use crate::backend::{Backend, ObjectKind, TableState, is_valid_name};
-use crate::commit::{Committer, HadoopCommitter};
+use crate::commit::{Committer, HadoopCommitter, MetadataFiles};
 use crate::delta::DeltaLoader;
 use crate::directory::{DirectoryLoader, detect_format_by_children};
 use crate::dual_formats::is_delta_ahead;
@@ -202,8 +202,8 @@ impl Backend for Warehouse {
         true
     }
 
-    fn create_committer(&self) -> Arc<dyn Committer> {
-        Arc::new(HadoopCommitter::new(self.url.clone(), self.storage.clone()))
+    fn create_committer(&self, files: &MetadataFiles) -> Arc<dyn Committer> {
+        Arc::new(HadoopCommitter::new(self.url.clone(), files.with_storage(self.storage.clone())))
     }
 
     async fn answer_peer(

@@ -9,7 +9,7 @@ use shoal_core::Result;
 use shoal_ledger::{QueryHeader, WriteMarker};
 
 use crate::CommitEnvironment;
-use crate::observation::{has_all_snapshots_from, has_snapshot_with};
+use crate::observation::{has_all_snapshots_from, has_snapshot};
 use crate::steps::Step;
 
 /// An empty file in the directory of a write that has failed, until its query expires.
@@ -76,27 +76,31 @@ async fn has_traces<E: CommitEnvironment>(
     header: &QueryHeader,
     marker: &WriteMarker,
 ) -> Result<bool> {
-    let Some((table, directory_url)) = marker.table.as_ref().zip(marker.directory_url.as_ref())
-    else {
-        return Ok(false);
-    };
     // Other writers' commits and expiries are no evidence of a rollback. They can only hide one, and none
     // has happened if this process ran beside the accepting one.
     let may_have_stopped = !environment.get_ledger().has_seen_member(header.accepted_by);
+    let Some((table, directory_url)) = marker.table.as_ref().zip(marker.directory_url.as_ref())
+    else {
+        // A write without files, such as a drop, has nowhere to leave a trace.
+        return Ok(may_have_stopped);
+    };
+    let has_failure_marker = async || {
+        let names = environment.list_files(table, directory_url).await?;
+        Result::<_>::Ok(names.iter().any(|it| it == FAILURE_MARKER_NAME))
+    };
     if table.is_new {
         let since = header.accepted_at + CLOCK_SKEW_MARGIN;
         return Ok(environment.has_manifest_list(table, marker.plan_id).await?
-            || may_have_stopped && environment.has_manifests(table, since).await?);
+            || may_have_stopped
+                && environment.has_manifests(table, marker.plan_id, since).await?
+            || has_failure_marker().await?);
     }
     let object = environment.load_object(&table.namespace, &table.name).await?;
-    let description = object.as_ref().map(E::describe_object);
     // Without its table, the write cannot commit again.
-    let Some((_, metadata)) = description.filter(|it| it.0 == table.uuid) else { return Ok(false) };
-    Ok(has_snapshot_with(metadata, "snapshot-id", marker.plan_id)
-        || may_have_stopped && !has_all_snapshots_from(metadata, table.min_sequence_number)
-        || environment
-            .list_files(table, directory_url)
-            .await?
-            .iter()
-            .any(|it| it == FAILURE_MARKER_NAME))
+    let Some(object) = object.filter(|it| E::describe_object(it).0 == table.uuid) else {
+        return Ok(false);
+    };
+    Ok(has_snapshot::<E>(&object, marker.plan_id)
+        || may_have_stopped && !has_all_snapshots_from::<E>(&object, table.min_sequence_number)
+        || has_failure_marker().await?)
 }

@@ -5,7 +5,7 @@
 //! - `protocol` has the steps that the nodes agree on.
 //! - `observation` decides what the catalog shows of a write and of its requests.
 //! - `authority` decides whether a node may change the lake.
-//! - `keys` recognises a write that another ledger has committed.
+//! - `keys` recognises a write that has committed although the ledger lacks it.
 //! - `steps` reads and extends the steps, and `unused_files` deletes the files that no snapshot has.
 
 mod authority;
@@ -22,14 +22,15 @@ use async_trait::async_trait;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use shoal_core::{Error, Result};
+use shoal_core::{Error, Result, SnapshotEntry};
 use shoal_ledger::{Ledger, StoreTime, WrittenTable};
 
 pub use authority::FAILURE_MARKER_NAME;
-pub use keys::{KEY_RECORD_KEY, KeyRecord};
+pub use keys::KeyRecord;
 pub use observation::{WRITE_ID_KEY, find_next_sequence_number};
-pub use plan::{Change, FileLayout, RowChanges, RowClause, WritePlan};
+pub use plan::{Change, FileLayout, RowChanges, RowClause, StagedFiles, WritePlan};
 pub use protocol::{CommittedWrite, abort_write, commit_files, delete_unused_files, end_write};
+pub use unused_files::Cleanup;
 
 /// What a node knows after it has sent a request to the catalog.
 #[derive(Debug)]
@@ -64,8 +65,11 @@ pub trait CommitEnvironment: Send + Sync {
     /// Returns random bits.
     fn draw_random_bits(&self) -> u64;
 
-    /// Returns the UUID and Iceberg's metadata of `object`.
+    /// Returns the UUID and Iceberg's metadata of `object`, which may lack its history.
     fn describe_object(object: &Self::Object) -> (&str, &Value);
+
+    /// Returns all snapshots of `object`.
+    fn list_snapshots(object: &Self::Object) -> &[SnapshotEntry];
 
     /// Returns where `file` is.
     fn get_file_url(file: &Self::File) -> &str;
@@ -73,8 +77,29 @@ pub trait CommitEnvironment: Send + Sync {
     /// Returns a version that was current at some moment during this call.
     async fn load_object(&self, namespace: &str, name: &str) -> Result<Option<Self::Object>>;
 
+    /// Fails if another writer can still overwrite the version `object`. If `can_write`, it first makes that
+    /// writer fail, so that the next version that is loaded is final.
+    async fn check_finality(
+        &self,
+        _namespace: &str,
+        _object: &Self::Object,
+        _can_write: bool,
+    ) -> Result<()> {
+        Ok(())
+    }
+
     /// Returns the object with `uuid`, under any name in the catalog of `namespace`.
     async fn find_object(&self, namespace: &str, uuid: &str) -> Result<Option<Self::Object>>;
+
+    /// Like [`Self::find_object`], for the new table with the metadata `staged`, whose name `holder` has.
+    async fn find_created_table(
+        &self,
+        namespace: &str,
+        staged: &Value,
+        _holder: &Self::Object,
+    ) -> Result<Option<Self::Object>> {
+        self.find_object(namespace, staged["table-uuid"].as_str().unwrap_or_default()).await
+    }
 
     /// Returns whether `namespace` exists.
     async fn has_namespace(&self, namespace: &str) -> Result<bool>;
@@ -108,13 +133,19 @@ pub trait CommitEnvironment: Send + Sync {
     /// Returns the names of the data files in `directory_url`, and [`FAILURE_MARKER_NAME`] if it is there.
     async fn list_files(&self, table: &WrittenTable, directory_url: &str) -> Result<Vec<String>>;
 
-    /// Returns whether the metadata directory of `table` has any manifest that was written after `since`.
-    async fn has_manifests(&self, table: &WrittenTable, since: StoreTime) -> Result<bool>;
+    /// Returns whether the metadata directory of `table` has any manifest that was written after `since`,
+    /// other than those of the [`StagedFiles`] of the write `plan_id`.
+    async fn has_manifests(
+        &self,
+        table: &WrittenTable,
+        plan_id: u64,
+        since: StoreTime,
+    ) -> Result<bool>;
 
     /// Returns whether the metadata directory of `table` has a manifest list of the snapshot `snapshot_id`.
     async fn has_manifest_list(&self, table: &WrittenTable, snapshot_id: u64) -> Result<bool>;
 
-    /// Returns the URLs of the files that the snapshot `snapshot_id` of `object` has added.
+    /// Returns the URLs of the files and manifests that the snapshot `snapshot_id` of `object` has added.
     async fn list_added_files(
         &self,
         table: &WrittenTable,
@@ -125,11 +156,24 @@ pub trait CommitEnvironment: Send + Sync {
     /// Creates [`FAILURE_MARKER_NAME`] in `directory_url`.
     async fn write_failure_marker(&self, table: &WrittenTable, directory_url: &str) -> Result<()>;
 
-    /// Deletes the files in `directory_url` that have `names`.
+    /// Runs `cleanup`. It may return earlier, so that the write's outcome does not wait.
+    async fn run_cleanup(&self, cleanup: Cleanup);
+
+    /// Deletes the manifests that the attempts of the write `plan_id` have staged, except `used_urls`.
+    async fn delete_staged_manifests(
+        &self,
+        _table: &WrittenTable,
+        _plan_id: u64,
+        _used_urls: &BTreeSet<String>,
+    ) -> Result<()> {
+        Ok(())
+    }
+
+    /// Deletes the files in `directory_url` that have `names`. It may return before they are deleted.
     async fn delete_files(
         &self,
         table: &WrittenTable,
         directory_url: &str,
-        names: &[String],
+        names: Vec<String>,
     ) -> Result<()>;
 }

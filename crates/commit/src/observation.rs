@@ -37,10 +37,13 @@ pub fn find_next_sequence_number(metadata: &Value) -> i64 {
     metadata["last-sequence-number"].as_i64().unwrap_or_default() + 1
 }
 
-pub(crate) fn find_request_state(metadata: &Value, sequence_number: i64) -> RequestState {
-    if has_snapshot_with(metadata, "sequence-number", sequence_number as u64) {
+pub(crate) fn find_request_state<E: CommitEnvironment>(
+    table: &E::Object,
+    sequence_number: i64,
+) -> RequestState {
+    if E::list_snapshots(table).iter().any(|it| it.sequence_number == Some(sequence_number)) {
         RequestState::Overtaken
-    } else if find_next_sequence_number(metadata) == sequence_number {
+    } else if find_next_sequence_number(E::describe_object(table).1) == sequence_number {
         RequestState::Open
     } else {
         RequestState::Unknown
@@ -48,14 +51,18 @@ pub(crate) fn find_request_state(metadata: &Value, sequence_number: i64) -> Requ
 }
 
 /// Returns whether no snapshot with `sequence_number` or a later one has expired.
-pub(crate) fn has_all_snapshots_from(metadata: &Value, sequence_number: i64) -> bool {
-    let snapshots = metadata["snapshots"].as_array().into_iter().flatten();
-    let numbers = BTreeSet::from_iter(snapshots.filter_map(|it| it["sequence-number"].as_i64()));
-    (sequence_number..find_next_sequence_number(metadata)).all(|it| numbers.contains(&it))
+pub(crate) fn has_all_snapshots_from<E: CommitEnvironment>(
+    table: &E::Object,
+    sequence_number: i64,
+) -> bool {
+    let numbers = E::list_snapshots(table).iter().filter_map(|it| it.sequence_number);
+    let numbers = BTreeSet::from_iter(numbers.filter(|it| *it >= sequence_number));
+    let next_number = find_next_sequence_number(E::describe_object(table).1);
+    (sequence_number..next_number).all(|it| numbers.contains(&it))
 }
 
-pub(crate) fn has_snapshot_with(metadata: &Value, key: &str, value: u64) -> bool {
-    metadata["snapshots"].as_array().into_iter().flatten().any(|it| it[key] == value)
+pub(crate) fn has_snapshot<E: CommitEnvironment>(table: &E::Object, id: u64) -> bool {
+    E::list_snapshots(table).iter().any(|it| it.id == id as i64)
 }
 
 /// Returns the UUID of the object that `requests` may have changed before it got another name.
@@ -82,6 +89,8 @@ pub(crate) async fn observe_catalog<E: CommitEnvironment>(
     environment: &E,
     plan: &WritePlan,
     requests: &[SentRequest],
+    has_files: bool,
+    can_write: bool,
 ) -> Result<(Observation<E::Object>, Option<E::Object>)> {
     let WritePlan { namespace, name, .. } = plan;
     let create_error = |kind, text: &str| {
@@ -98,20 +107,24 @@ pub(crate) async fn observe_catalog<E: CommitEnvironment>(
         Change::CreateNamespace { .. } | Change::DropNamespace => None,
         _ => environment.load_object(namespace, name).await?,
     };
+    if let Some(object) = &object {
+        environment.check_finality(namespace, object, can_write).await?;
+    }
     let has_uuid = |uuid: &str| object.as_ref().is_some_and(|it| E::describe_object(it).0 == uuid);
     let renamed = match find_movable_uuid(plan, requests) {
-        // `IF NOT EXISTS` succeeds whichever table has the name.
-        _ if object.is_some()
-            && matches!(plan.change, Change::CreateTable { may_exist: true, .. }) =>
-        {
-            None
-        }
-        Some(uuid) if !has_uuid(uuid) => environment.find_object(namespace, uuid).await?,
+        Some(uuid) if !has_uuid(uuid) => match (&plan.change, &object) {
+            // Its outcome is the same whichever table has the name.
+            (Change::CreateTable { may_exist: true, .. }, Some(_)) if !has_files => None,
+            (Change::CreateTable { staged, .. }, Some(holder)) => {
+                environment.find_created_table(namespace, staged, holder).await?
+            }
+            _ => environment.find_object(namespace, uuid).await?,
+        },
         _ => None,
     };
     let (has_sent, mut table) = (!requests.is_empty(), None);
     let has_key = |object: &E::Object| {
-        plan.key.as_ref().is_some_and(|it| it.is_committed(E::describe_object(object).1))
+        plan.key.as_ref().is_some_and(|it| it.is_committed(E::list_snapshots(object)))
     };
     let observation = match &plan.change {
         Change::CreateTable { staged, .. }
@@ -121,9 +134,10 @@ pub(crate) async fn observe_catalog<E: CommitEnvironment>(
         }
         Change::UpdateTable { uuid, expected_fields, .. } => {
             table = object.clone().filter(|_| has_uuid(uuid)).or(renamed);
-            let has_snapshot = |it: &E::Object| {
-                let find = |key| has_snapshot_with(E::describe_object(it).1, key, plan.id);
-                find("snapshot-id") || find("parent-snapshot-id") || has_key(it)
+            let has_applied = |it: &E::Object| {
+                let has_child =
+                    E::list_snapshots(it).iter().any(|it| it.parent_id == Some(plan.id as i64));
+                has_snapshot::<E>(it, plan.id) || has_child || has_key(it)
             };
             let is_unchanged = |it: &E::Object| {
                 expected_fields
@@ -133,7 +147,7 @@ pub(crate) async fn observe_catalog<E: CommitEnvironment>(
                     .all(|(key, value)| E::describe_object(it).1[key] == *value)
             };
             match &table {
-                Some(table) if has_snapshot(table) => Observation::Applied,
+                Some(table) if has_applied(table) => Observation::Applied,
                 Some(table) if has_uuid(uuid) && is_unchanged(table) => {
                     Observation::Possible(object)
                 }

@@ -20,6 +20,21 @@ pub struct WritePlan {
     /// The commit sets it.
     #[serde(default)]
     pub key: Option<crate::KeyRecord>,
+    /// The commit's task sets it, if the write has too many files for its first step.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub staged_files: Option<StagedFiles>,
+}
+
+/// Data files that are in manifests already. The first step has at least one other file.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StagedFiles {
+    pub file_count: usize,
+    /// Their part of the number of rows that the write reports.
+    pub affected_row_count: i64,
+    /// The sum of the files' sizes.
+    pub size_bytes: i64,
+    /// The entry of each manifest in a manifest list, in an encoding of the environment.
+    pub manifests: Vec<Value>,
 }
 
 /// Each `uuid` is that of the object that the statement found.
@@ -89,6 +104,12 @@ pub struct RowClause {
 }
 
 impl WritePlan {
+    /// See [`shoal_ledger::EXTENDED_PLAN_FEATURE`].
+    pub(crate) fn is_extended(&self) -> bool {
+        self.staged_files.is_some()
+            || matches!(self.change, Change::UpdateTable { read_snapshot_id: Some(_), .. })
+    }
+
     pub fn format_name(&self) -> String {
         format!("\"{}\"", shoal_core::format_table_name(&self.namespace, &self.name))
     }

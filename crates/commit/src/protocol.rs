@@ -9,14 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{Either, select};
-use serde_json::Value;
 use shoal_core::{Error, ErrorKind, QueryId, Result};
 use shoal_ledger::{Ledger, Lookup, QueryHeader, StoreTime, report_copied_write};
 
 use crate::authority::{Authority, find_authority};
 use crate::observation::{Observation, RequestState, find_request_state, observe_catalog};
 use crate::steps::{History, SentRequest, Step, decode_files, encode_files};
-use crate::unused_files::delete_files;
+use crate::unused_files::prepare_cleanup;
 use crate::{Change, CommitEnvironment, KeyRecord, Reply, WritePlan, find_next_sequence_number};
 
 /// After this time from the first step, no request is sent, and the outcome is recorded.
@@ -34,8 +33,10 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 pub struct CommittedWrite<File> {
     /// The statement's first words.
     pub command: String,
-    /// The files that it has added.
+    /// The files that it has added, except the staged ones.
     pub files: Vec<File>,
+    /// [`crate::StagedFiles::affected_row_count`].
+    pub staged_row_count: i64,
 }
 
 /// One node's attempt to bring a committing write to its end.
@@ -54,6 +55,8 @@ struct Commit<'a, E: CommitEnvironment> {
     refused_request: Option<(i64, E::Request)>,
     /// An observation of the table has shown that this many of the first requests have not applied.
     settled_request_count: usize,
+    /// Set in a task, which another node repeats after an error. It is the number of steps at its start.
+    inherited_step_count: Option<usize>,
 }
 
 impl<E: CommitEnvironment> Commit<'_, E> {
@@ -74,7 +77,7 @@ impl<E: CommitEnvironment> Commit<'_, E> {
         }
     }
 
-    /// Returns `false` if the next try should wait. An error is the ledger's.
+    /// Returns `false` if the next try should wait. An error is the ledger's, or leaves the commit to another node.
     async fn advance_commit(&mut self) -> Result<bool> {
         let (environment, ledger) = (self.environment, self.history.ledger);
         if self.files.is_empty()
@@ -96,7 +99,8 @@ impl<E: CommitEnvironment> Commit<'_, E> {
                 Err(error) => return self.handle_error(error, false, is_late).await,
             }
         }
-        let observed = observe_catalog(environment, &self.plan, &requests);
+        let observed =
+            observe_catalog(environment, &self.plan, &requests, !self.files.is_empty(), can_write);
         let (observation, table) = match apply_expiry(ledger, self.header, observed).await {
             Ok(observed) => observed,
             Err(error) => return self.handle_error(error, requests.is_empty(), is_late).await,
@@ -105,15 +109,17 @@ impl<E: CommitEnvironment> Commit<'_, E> {
             return self.end_with_success(can_write && !requests.is_empty(), table.as_ref()).await;
         }
         let metadata = table.as_ref().map(|it| E::describe_object(it).1);
-        if let Some(((number, request), metadata)) = self.refused_request.take().zip(metadata)
-            && find_request_state(metadata, number) == RequestState::Overtaken
+        if let Some(((number, request), table)) = self.refused_request.take().zip(table.as_ref())
+            && find_request_state::<E>(table, number) == RequestState::Overtaken
         {
             environment.discard_request(request).await;
         }
         let states = Vec::from_iter(requests.iter().enumerate().map(|(index, request)| {
             let SentRequest { sequence_number, refusal } = request;
-            let state =
-                metadata.zip(*sequence_number).map(|(it, number)| find_request_state(it, number));
+            let state = table
+                .as_ref()
+                .zip(*sequence_number)
+                .map(|(it, number)| find_request_state::<E>(it, number));
             match (state, refusal) {
                 (None, _) if index < self.settled_request_count => RequestState::Overtaken,
                 // A proxy's first copy may have added its snapshot before the table was dropped.
@@ -142,6 +148,9 @@ impl<E: CommitEnvironment> Commit<'_, E> {
         let last_number = requests.last().and_then(|it| it.sequence_number);
         let is_overtaken = last_number < metadata.map(find_next_sequence_number);
         if let Some(Step::Rejection { error, is_unsent, .. }) = self.history.steps.last()
+            // The store may have refused only the node of an earlier attempt.
+            && (error.kind != ErrorKind::PermissionDenied
+                || self.inherited_step_count != Some(self.history.steps.len()))
             && let is_conflict = (error.kind == ErrorKind::WriteConflict
                 || error.kind == ErrorKind::InvalidParameter && !is_unsent && is_overtaken)
             && (is_late || !error.kind.is_transient() && !is_conflict)
@@ -167,7 +176,7 @@ impl<E: CommitEnvironment> Commit<'_, E> {
             Err(error)
                 if error.kind != ErrorKind::WriteConflict
                     && !error.kind.is_transient()
-                    && self.is_outdated(metadata).await =>
+                    && self.is_outdated(table.as_ref()).await =>
             {
                 self.last_error = Some(Error::new(ErrorKind::WriteConflict, error.message));
                 return Ok(false);
@@ -209,13 +218,15 @@ impl<E: CommitEnvironment> Commit<'_, E> {
         Ok(self.history.get_outcome().is_some())
     }
 
-    /// Returns whether the table may have changed since it had `metadata`.
-    async fn is_outdated(&self, metadata: Option<&Value>) -> bool {
+    /// Returns whether the table may have changed since the version `table`.
+    async fn is_outdated(&self, table: Option<&E::Object>) -> bool {
         let WritePlan { namespace, name, .. } = &self.plan;
-        metadata.is_some()
-            && self.environment.load_object(namespace, name).await.map_or(true, |current| {
-                current.as_ref().map(|it| E::describe_object(it).1) != metadata
-            })
+        let Some(table) = table else { return false };
+        let current = self.environment.load_object(namespace, name).await.ok().flatten();
+        current.is_none_or(|it| {
+            E::describe_object(&it) != E::describe_object(table)
+                || E::list_snapshots(&it) != E::list_snapshots(table)
+        })
     }
 
     async fn end_with_success(
@@ -241,6 +252,12 @@ impl<E: CommitEnvironment> Commit<'_, E> {
     ) -> Result<bool> {
         let outcome = if self.authority == Authority::Unverified {
             report_copied_write(self.header)
+        } else if is_settled
+            && !is_late
+            && error.kind == ErrorKind::PermissionDenied
+            && self.inherited_step_count.is_some()
+        {
+            return Err(error);
         } else if is_settled && (is_late || !error.kind.is_transient()) {
             error
         } else if is_late {
@@ -273,14 +290,14 @@ pub async fn commit_files<E: CommitEnvironment>(
     }
     plan.key = KeyRecord::from_header(&header);
     let first_step =
-        Step::Committing { plan: plan.into(), files: encode_files(&files)?, started_at };
+        Step::Committing { plan: plan.into(), files: encode_files(files)?, started_at };
     let outcome = finish_write(environment, &header, authority, first_step).await?;
     outcome.ok_or_else(|| Error::new(ErrorKind::WriteConflict, "the write has been aborted"))?
 }
 
 /// Keeps any write under `query_id` from committing, unless one has begun to.
 pub async fn abort_write(ledger: &Ledger, query_id: QueryId) -> Result<()> {
-    ledger.create_write_step(query_id, 0, &Step::Aborted(None)).await.map(drop)
+    ledger.create_write_step(query_id, 0, &Step::Aborted(None), Vec::new()).await.map(drop)
 }
 
 /// Aborts the write of `header` and returns `None`, or else finishes its commit and returns that outcome.
@@ -305,7 +322,9 @@ pub async fn delete_unused_files(
         let (ledger, query_id) = (environment.get_ledger(), header.query_id);
         let mut history = History { ledger, query_id, steps: Vec::new() };
         history.read_steps().await?;
-        delete_files(environment, marker, &history, true).await?;
+        if let Some(cleanup) = prepare_cleanup(environment, marker, &history, true).await? {
+            cleanup.delete_files(environment).await?;
+        }
     }
     Ok(())
 }
@@ -374,38 +393,48 @@ async fn finish_write<E: CommitEnvironment>(
     let ledger = environment.get_ledger();
     let clean_up = async |history: &History<'_>| {
         if let Some(marker) = header.write.as_ref().filter(|_| authority == Authority::Write) {
-            _ = apply_expiry(ledger, header, delete_files(environment, marker, history, false))
-                .await;
+            let run = async {
+                if let Some(cleanup) = prepare_cleanup(environment, marker, history, false).await? {
+                    environment.run_cleanup(cleanup).await;
+                }
+                Ok(())
+            };
+            _ = apply_expiry(ledger, header, run).await;
         }
     };
     let mut history = History { ledger, query_id: header.query_id, steps: Vec::new() };
+    let is_task = matches!(first_step, Step::Committing { .. });
     history.append_step(first_step).await?;
-    let Step::Committing { plan, files, started_at } = history.steps[0].clone() else {
+    let inherited_step_count = is_task.then_some(history.steps.len());
+    let Step::Committing { plan, files, started_at } = &history.steps[0] else {
         clean_up(&history).await;
         return Ok((authority == Authority::Unverified).then(|| Err(report_copied_write(header))));
     };
+    let (plan, files, started_at) = (WritePlan::clone(plan), decode_files(files)?, *started_at);
     let mut commit = Commit {
         environment,
         header,
         authority,
         history,
-        plan: *plan,
-        files: decode_files(&files)?,
+        plan,
+        files,
         deadline: (ledger.get_store_time() + ledger.measure_remaining_time(header))
             .min(started_at + COMMIT_TIMEOUT),
         progress: (ledger.get_uptime(), 0),
         last_error: None,
         refused_request: None,
         settled_request_count: 0,
+        inherited_step_count,
     };
     let outcome = commit.run_to_end().await?;
     clean_up(&commit.history).await;
-    let Commit { plan: WritePlan { command, change, .. }, files, .. } = commit;
+    let Commit { plan: WritePlan { command, change, staged_files, .. }, files, .. } = commit;
+    let staged_row_count = staged_files.map_or(0, |it| it.affected_row_count);
     Ok(Some(match (outcome, change) {
         (
             Err(Error { kind: ErrorKind::DuplicateTable, .. }),
             Change::CreateTable { may_exist: true, .. },
-        ) => Ok(CommittedWrite { command, files: Vec::new() }),
-        (outcome, _) => outcome.map(|()| CommittedWrite { command, files }),
+        ) => Ok(CommittedWrite { command, files: Vec::new(), staged_row_count: 0 }),
+        (outcome, _) => outcome.map(|()| CommittedWrite { command, files, staged_row_count }),
     }))
 }

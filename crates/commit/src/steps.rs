@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use shoal_core::{Error, ErrorKind, QueryId, Result};
-use shoal_ledger::{Ledger, StoreTime};
+use shoal_ledger::{EXTENDED_PLAN_FEATURE, Ledger, StoreTime};
 
 use crate::WritePlan;
 
@@ -52,7 +52,10 @@ impl History<'_> {
 
     /// Returns `false` if another node's step came first.
     pub(crate) async fn append_step(&mut self, step: Step) -> Result<bool> {
-        let other = self.ledger.create_write_step(self.query_id, self.steps.len(), &step).await?;
+        let is_extended = matches!(&step, Step::Committing { plan, .. } if plan.is_extended());
+        let features = Vec::from_iter(is_extended.then(|| EXTENDED_PLAN_FEATURE.to_owned()));
+        let other =
+            self.ledger.create_write_step(self.query_id, self.steps.len(), &step, features).await?;
         let is_own = other.is_none();
         self.steps.push(other.unwrap_or(step));
         if !is_own {
@@ -92,8 +95,8 @@ impl History<'_> {
     }
 }
 
-pub(crate) fn encode_files<File: Serialize>(files: &[File]) -> Result<String> {
-    Ok(hex::encode(postcard::to_stdvec(files).map_err(report_encoding_error)?))
+pub(crate) fn encode_files<File: Serialize>(files: Vec<File>) -> Result<String> {
+    Ok(hex::encode(postcard::to_stdvec(&files).map_err(report_encoding_error)?))
 }
 
 pub(crate) fn decode_files<File: serde::de::DeserializeOwned>(text: &str) -> Result<Vec<File>> {

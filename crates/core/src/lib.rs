@@ -14,6 +14,7 @@ mod policies;
 mod profile;
 mod query;
 mod scope;
+mod snapshot_entry;
 mod test_switch;
 mod users;
 
@@ -38,6 +39,7 @@ pub use profile::{
 };
 pub use query::{Priority, QueryState, QueryStatus, Snapshots, TableVersion, WorkloadClass};
 pub use scope::{AccountLease, check_preemption, set_preemption_handler};
+pub use snapshot_entry::{KEY_RECORD_KEY, KeyDigest, SnapshotEntry, SnapshotOperation};
 pub use test_switch::TestSwitch;
 pub use users::{
     Membership, QueryCountLimit, ShareKey, Team, UserKey, derive_name_id, join_user_names,

@@ -11,6 +11,8 @@ const FORMAT_VERSION: u32 = 3;
 pub(crate) const LEGACY_VERSION: u32 = 1;
 
 pub(crate) const WRITES_FEATURE: &str = "writes";
+/// The first step of a write has staged files or a conflict check, which its commit must not omit.
+pub const EXTENDED_PLAN_FEATURE: &str = "extended_write_plan";
 /// The record names a table outside the default catalog, which the grant `*` does not cover.
 pub(crate) const CATALOGS_FEATURE: &str = "catalogs";
 
@@ -73,7 +75,9 @@ pub(crate) fn decode_record<T: DeserializeOwned>(key: &str, bytes: &Bytes) -> Re
         .map_err(|error| report_corruption(key, error))?;
     let Envelope { format_version, requires, .. } = &envelope;
     if ![LEGACY_VERSION, FORMAT_VERSION].contains(format_version)
-        || requires.iter().any(|it| ![WRITES_FEATURE, CATALOGS_FEATURE].contains(&it.as_str()))
+        || requires.iter().any(|it| {
+            ![WRITES_FEATURE, CATALOGS_FEATURE, EXTENDED_PLAN_FEATURE].contains(&it.as_str())
+        })
     {
         let message = format!(
             "ledger record {key} needs a later build: it has format {format_version} and requires {requires:?}"

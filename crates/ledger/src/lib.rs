@@ -51,6 +51,7 @@ use std::sync::atomic::AtomicU64;
 use parking_lot::Mutex;
 use shoal_core::{Error, NodeId, QueryId};
 
+pub use codec::EXTENDED_PLAN_FEATURE;
 pub use collection::ManifestLog;
 pub use idempotency::IdempotencyKey;
 pub use identity::{ObjectIdentity, report_copied_write};

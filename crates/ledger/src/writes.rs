@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_core::{Error, ErrorKind, QueryId, Result};
 
-use crate::codec::{decode_record, encode_record};
+use crate::codec::{decode_record, encode_requiring};
 use crate::idempotency::BindingName;
 use crate::{Ledger, ListEntry, Manifest, ObjectIdentity, Outcome, Period, QueryHeader, keys};
 
@@ -84,15 +84,17 @@ impl Ledger {
         self.store.get(&key, 0).await?.map(|it| Ok(decode_record(&key, &it)?.0)).transpose()
     }
 
-    /// Stores `step` as JSON, unless `index` has one. Returns that one if it is different.
+    /// Stores `step` as JSON, unless `index` has one. Returns that one if it is different. Only a build
+    /// that has `features` can read it.
     pub async fn create_write_step<T: Serialize + DeserializeOwned>(
         &self,
         query_id: QueryId,
         index: usize,
         step: &T,
+        features: Vec<String>,
     ) -> Result<Option<T>> {
         let key = keys::format_write_step(query_id, index);
-        let other = self.store.create(&key, encode_record(step, &[])).await?;
+        let other = self.store.create(&key, encode_requiring(features, step, &[])).await?;
         other.map(|it| Ok(decode_record(&key, &it)?.0)).transpose()
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use shoal_core::{Error, QueryId, Result};
+use shoal_core::{Error, NodeId, QueryId, Result};
 
 use crate::QueryResult;
 
@@ -40,6 +40,12 @@ pub trait PollingService: Send + Sync {
     /// Returns an ID for [`QueryRequest::query_id`](crate::QueryRequest::query_id), and for how
     /// long the ledger is certain to remember a query that is accepted under it.
     fn allocate_query_id(&self) -> (QueryId, Duration);
+
+    /// Returns the ID of this node.
+    fn get_node_id(&self) -> NodeId;
+
+    /// Returns whether this node has run in one cluster with `node_id`.
+    fn has_seen_node(&self, node_id: NodeId) -> bool;
 
     /// Returns the Unix time by the clock that all nodes follow.
     fn get_cluster_time(&self) -> Duration;

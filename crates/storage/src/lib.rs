@@ -51,7 +51,7 @@ pub use crate::listing::{ListRange, PageCheck};
 pub use crate::local_store::is_hidden_name;
 pub use crate::location::is_valid_url;
 use crate::location::{Location, Provider};
-pub use crate::mounts::MountVerifier;
+pub use crate::mounts::{MountCheck, MountVerifier};
 pub use crate::policy::{Policy, RETRY_DURATION, RequestClass, ServiceProfile};
 pub use crate::renewal::{IssuedSecret, RenewingSecret};
 pub use crate::request::{get_e_tag, get_read_bytes};
@@ -315,7 +315,9 @@ impl Storage {
                 )
             })?;
         if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::MissingFile)
-            && self.list_local_names(url).await?.is_some_and(|names| !names.is_empty())
+            && self.list_local_names(url).await?.is_some_and(|names| {
+                names.iter().any(|it| !it.starts_with(mounts::MOUNT_PROBE_PREFIX))
+            })
         {
             return Ok(());
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use shoal_core::{Error, Result};
 use tokio::time::{Duration, sleep, timeout};
 
@@ -20,11 +20,16 @@ const MIN_BYTES_PER_SECOND: usize = 1 << 20;
 impl Storage {
     /// Creates or replaces the object at `url`.
     pub async fn write_object(&self, url: &str, content: Bytes) -> Result<()> {
-        let limit =
-            BASE_TIMEOUT + Duration::from_secs((content.len() / MIN_BYTES_PER_SECOND) as u64);
+        self.write_chunks(url, content.into()).await
+    }
+
+    /// Like [`Self::write_object`], for content that is not contiguous.
+    pub async fn write_chunks(&self, url: &str, content: PutPayload) -> Result<()> {
+        let limit = BASE_TIMEOUT
+            + Duration::from_secs((content.content_length() / MIN_BYTES_PER_SECOND) as u64);
         let put = |store: Arc<dyn ObjectStore>, path| {
             let content = content.clone();
-            async move { store.put(&path, content.into()).await.map(drop) }
+            async move { store.put(&path, content).await.map(drop) }
         };
         self.send_write(url, limit, self.table_name.is_some(), put).await
     }

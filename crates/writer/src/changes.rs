@@ -1,27 +1,31 @@
 //! Gives the commit protocol its catalog, and the content of each request to that.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
-use shoal_catalog::{CatalogChange, CommitError, CommitResult, StoredObject, find_item};
-use shoal_commit::{
-    Change, CommitEnvironment, FAILURE_MARKER_NAME, KEY_RECORD_KEY, Reply, WritePlan,
-};
-use shoal_core::{Error, ErrorKind, Result};
+use shoal_catalog::{CatalogChange, CommitError, CommitResult, StoredObject};
+use shoal_commit::{Change, Cleanup, CommitEnvironment, FAILURE_MARKER_NAME, Reply, WritePlan};
+use shoal_core::{Error, ErrorKind, KEY_RECORD_KEY, Result, SnapshotEntry};
 use shoal_ledger::{Ledger, Outcome, QueryHeader, StoreTime, WriteResolver, WrittenTable};
 use shoal_storage::Storage;
 
-use crate::Writer;
 use crate::columns::archive_column_rules;
 use crate::conflicts::check_history;
-use crate::manifests::{decode_manifest_list, decode_partitions};
-use crate::operators::{count_affected_rows, create_saved_result};
-use crate::snapshots::{format_list_prefix, prepare_snapshot};
+use crate::manifests::read_partitions;
+use crate::operators::{count_committed_rows, create_saved_result};
+use crate::snapshots::{format_list_prefix, prepare_snapshot, read_live_manifests};
+use crate::staged_files::format_staged_prefix;
 use crate::written_files::DataFile;
+use crate::{Writer, report_encoding_error};
 
 const MAX_CONCURRENT_DELETIONS: usize = 16;
+/// More files are deleted in the background.
+const MAX_AWAITED_DELETION_COUNT: usize = 64;
+/// A write's outcome waits this long for its cleanup, which then continues in the background.
+const CLEANUP_WAIT: Duration = Duration::from_secs(2);
 
 /// A request that is about to be sent.
 pub struct PreparedChange {
@@ -54,6 +58,10 @@ impl CommitEnvironment for Writer {
         (object.get_uuid(), &object.metadata)
     }
 
+    fn list_snapshots(object: &StoredObject) -> &[SnapshotEntry] {
+        object.list_snapshots()
+    }
+
     fn get_file_url(file: &DataFile) -> &str {
         &file.url
     }
@@ -62,8 +70,37 @@ impl CommitEnvironment for Writer {
         self.committer.load_object(namespace, name).await
     }
 
+    async fn check_finality(
+        &self,
+        namespace: &str,
+        object: &StoredObject,
+        can_write: bool,
+    ) -> Result<()> {
+        let Some(url) = object.pending_urls.first() else { return Ok(()) };
+        if can_write {
+            self.committer.abort_pending_commits(namespace, object).await?;
+        }
+        let message =
+            format!("another writer may still rename {url} to the table's current version");
+        Err(Error::new(ErrorKind::Unavailable, message))
+    }
+
     async fn find_object(&self, namespace: &str, uuid: &str) -> Result<Option<StoredObject>> {
-        self.search_catalog(namespace, uuid).await
+        self.search_catalog(namespace, uuid, "").await
+    }
+
+    async fn find_created_table(
+        &self,
+        namespace: &str,
+        staged: &Value,
+        holder: &StoredObject,
+    ) -> Result<Option<StoredObject>> {
+        if self.committer.excludes_creation(namespace, staged, holder).await == Ok(true) {
+            return Ok(None);
+        }
+        let [uuid, location] =
+            ["table-uuid", "location"].map(|it| staged[it].as_str().unwrap_or_default());
+        self.search_catalog(namespace, uuid, location).await
     }
 
     async fn has_namespace(&self, namespace: &str) -> Result<bool> {
@@ -75,8 +112,8 @@ impl CommitEnvironment for Writer {
     }
 
     async fn announce_commit(&self, plan: &WritePlan, table: Option<&StoredObject>) -> Result<()> {
-        let metadata = table.map_or(&Value::Null, |it| &it.metadata);
-        self.committer.announce_commit(&plan.namespace, &plan.name, metadata).await
+        let metadata = table.map_or(&Value::Null, |it| &*it.metadata);
+        self.committer.announce_commit(&plan.namespace, &plan.name, plan.id, metadata).await
     }
 
     async fn prepare_request(
@@ -91,7 +128,7 @@ impl CommitEnvironment for Writer {
                 (staged, false, Vec::new())
             }
             (Change::UpdateTable { keeps_rows, updates, .. }, Some(base)) => {
-                (&base.metadata, *keeps_rows, updates.clone())
+                (&*base.metadata, *keeps_rows, updates.clone())
             }
             _ => {
                 return Ok(PreparedChange { base, updates: Vec::new(), urls: Vec::new(), storage });
@@ -100,21 +137,25 @@ impl CommitEnvironment for Writer {
         let layout =
             plan.layout.as_ref().ok_or_else(|| Error::internal("a snapshot needs a layout"))?;
         self.check_mounts(plan).await?;
-        self.check_local_files(files).await?;
+        let staged = plan.staged_files.iter().flat_map(|it| &it.manifests);
+        let staged_urls = staged.filter_map(|it| it["url"].as_str());
+        let urls = Vec::from_iter(files.iter().map(|it| &*it.url).chain(staged_urls));
+        self.check_local_files(urls.into_iter()).await?;
         self.check_planned_spec(plan, layout, metadata)?;
         let (delete_files, files): (Vec<_>, Vec<_>) =
             files.iter().cloned().partition(|it| it.deleted_url.is_some());
+        let table = (metadata, base.as_ref().map_or(&[][..], StoredObject::list_snapshots));
         if let Some(changes) = &layout.row_changes {
-            check_history(plan, metadata, changes.read_snapshot_id)?;
+            check_history(plan, table, changes.read_snapshot_id)?;
         }
         if let Change::UpdateTable { read_snapshot_id: Some(id), .. } = plan.change {
-            check_history(plan, metadata, Some(id).filter(|it| *it != -1))?;
+            check_history(plan, table, Some(id).filter(|it| *it != -1))?;
         }
         let delete_files = self.assign_partitions(plan, metadata, delete_files).await?;
         let mut snapshot = prepare_snapshot(
             &storage,
             metadata,
-            (plan.id as i64, self.get_timestamp_ms()),
+            (plan, self.get_timestamp_ms()),
             layout,
             &files,
             &delete_files,
@@ -189,10 +230,18 @@ impl CommitEnvironment for Writer {
         .await
     }
 
-    async fn has_manifests(&self, table: &WrittenTable, since: StoreTime) -> Result<bool> {
+    async fn has_manifests(
+        &self,
+        table: &WrittenTable,
+        plan_id: u64,
+        since: StoreTime,
+    ) -> Result<bool> {
+        let prefix = format_staged_prefix(plan_id);
         let listing = self.authorize_files(table).await?.list_children(&table.metadata_url).await?;
         Ok(listing.objects.iter().any(|it| {
-            it.location.extension() == Some("avro")
+            it.location
+                .filename()
+                .is_some_and(|it| it.ends_with(".avro") && !it.starts_with(&prefix))
                 && it.last_modified.timestamp_micros() >= since.0 as i64
         }))
     }
@@ -211,43 +260,64 @@ impl CommitEnvironment for Writer {
         snapshot_id: u64,
     ) -> Result<BTreeSet<String>> {
         let storage = self.authorize_files(table).await?;
-        let snapshot = find_item(&object.metadata["snapshots"], "snapshot-id", &snapshot_id.into());
-        let list_url = snapshot.and_then(|it| it["manifest-list"].as_str());
-        let list_url =
-            list_url.ok_or_else(|| Error::internal("a write's snapshot has no manifest list"))?;
+        let snapshot =
+            self.committer.read_snapshot(&table.namespace, object, snapshot_id as i64).await?;
+        let mut manifests = read_live_manifests(&storage, &snapshot).await?;
+        manifests.retain(|it| it.get_number("added_snapshot_id") == snapshot_id as i64);
         let mut urls = BTreeSet::new();
-        for manifest in decode_manifest_list(list_url, &storage.read(list_url).await?)? {
-            if manifest.get_number("added_snapshot_id") == snapshot_id as i64
-                && manifest.has_live_files()
-            {
-                let url = manifest.get_url();
-                urls.extend(
-                    decode_partitions(url, &storage.read(url).await?)?.into_iter().map(|it| it.0),
-                );
-            }
+        for manifest in manifests {
+            urls.insert(manifest.url.clone());
+            urls.extend(read_partitions(&storage, manifest.url).await?.into_iter().map(|it| it.0));
         }
         Ok(urls)
     }
 
     async fn write_failure_marker(&self, table: &WrittenTable, directory_url: &str) -> Result<()> {
+        self.check_table_mount(table).await?;
         let url = format!("{directory_url}/{FAILURE_MARKER_NAME}");
         self.authorize_files(table).await?.write_object(&url, Default::default()).await
+    }
+
+    async fn run_cleanup(&self, cleanup: Cleanup) {
+        let Some(writer) = self.handle.upgrade() else { return };
+        let task =
+            self.storage.get_runtime().spawn(async move { cleanup.delete_files(&*writer).await });
+        _ = tokio::time::timeout(CLEANUP_WAIT, task).await;
+    }
+
+    async fn delete_staged_manifests(
+        &self,
+        table: &WrittenTable,
+        plan_id: u64,
+        used_urls: &BTreeSet<String>,
+    ) -> Result<()> {
+        let urls = self.list_unused_manifests(table, plan_id, used_urls).await?;
+        delete_objects(&self.authorize_files(table).await?, urls.into_iter()).await
     }
 
     async fn delete_files(
         &self,
         table: &WrittenTable,
         directory_url: &str,
-        names: &[String],
+        names: Vec<String>,
     ) -> Result<()> {
-        let storage = &self.authorize_files(table).await?;
-        let urls = Vec::from_iter(names.iter().map(|name| format!("{directory_url}/{name}")));
-        let deletions =
-            stream::iter(urls).map(|url| async move { storage.delete_object(&url).await });
-        deletions.buffer_unordered(MAX_CONCURRENT_DELETIONS).try_collect::<()>().await?;
-        self.storage.remove_empty_directory(directory_url).await;
-        Ok(())
+        let (storage, directory_url) =
+            (self.authorize_files(table).await?, directory_url.to_owned());
+        let is_awaited = names.len() <= MAX_AWAITED_DELETION_COUNT;
+        let task = self.storage.get_runtime().spawn(async move {
+            let prefix = directory_url.clone();
+            delete_objects(&storage, names.into_iter().map(move |name| format!("{prefix}/{name}")))
+                .await?;
+            storage.remove_empty_directory(&directory_url).await;
+            Ok(())
+        });
+        if is_awaited { task.await.map_err(report_encoding_error)? } else { Ok(()) }
     }
+}
+
+async fn delete_objects(storage: &Storage, urls: impl Iterator<Item = String>) -> Result<()> {
+    let deletions = stream::iter(urls).map(|url| async move { storage.delete_object(&url).await });
+    deletions.buffer_unordered(MAX_CONCURRENT_DELETIONS).try_collect().await
 }
 
 async fn list_names(
@@ -280,7 +350,7 @@ impl WriteResolver for Writer {
             None => failure,
             Some(Ok(write)) => Outcome::Succeeded(create_saved_result(
                 &write.command,
-                count_affected_rows(&write.files),
+                count_committed_rows(&write),
             )?),
             Some(Err(error)) => Outcome::Failed(error),
         })

@@ -1,15 +1,14 @@
 //! Checks that a statement which has read its table can still commit, and finds the partitions of the
 //! files that it removes rows from.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use serde_json::Value;
-use shoal_catalog::find_item;
 use shoal_commit::WritePlan;
-use shoal_core::{Error, ErrorKind, Result, TableVersion};
+use shoal_core::{Error, ErrorKind, Result, SnapshotEntry, SnapshotOperation, TableVersion};
 
 use crate::Writer;
-use crate::manifests::decode_partitions;
+use crate::manifests::read_partitions;
 use crate::written_files::DataFile;
 
 /// Fails if a snapshot after `read_snapshot_id` may have changed what the statement should do.
@@ -18,27 +17,28 @@ use crate::written_files::DataFile;
 /// property for this command says `snapshot`.
 pub(crate) fn check_history(
     plan: &WritePlan,
-    metadata: &Value,
+    (metadata, snapshots): (&Value, &[SnapshotEntry]),
     read_snapshot_id: Option<i64>,
 ) -> Result<()> {
     let level =
         &metadata["properties"][format!("write.{}.isolation-level", plan.command.to_lowercase())];
     let mut id = metadata["current-snapshot-id"].as_i64().filter(|it| *it != -1);
-    for _ in 0..=crate::list_items(&metadata["snapshots"]).len() {
+    let mut unvisited = HashMap::<_, _>::from_iter(snapshots.iter().map(|it| (it.id, it)));
+    loop {
         if id == read_snapshot_id {
             return Ok(());
         }
-        let Some(snapshot) = find_item(&metadata["snapshots"], "snapshot-id", &id.into()) else {
+        let Some(snapshot) = id.and_then(|it| unvisited.remove(&it)) else {
             break;
         };
-        match snapshot["summary"]["operation"].as_str() {
+        match snapshot.operation {
             // An expiry has removed the parent of a compaction that has none.
-            Some("replace") if snapshot["parent-snapshot-id"].is_i64() => {}
-            Some("append")
+            SnapshotOperation::Replace if snapshot.parent_id.is_some() => {}
+            SnapshotOperation::Append
                 if level.as_str().is_some_and(|it| it.eq_ignore_ascii_case("snapshot")) => {}
             _ => break,
         }
-        id = snapshot["parent-snapshot-id"].as_i64();
+        id = snapshot.parent_id;
     }
     Err(report_conflict(plan, "another commit has changed its rows"))
 }
@@ -75,7 +75,7 @@ impl Writer {
                 .await?;
             for (url, spec_id) in manifests {
                 for (data_url, partition) in
-                    decode_partitions(&url, &self.authorize_write(plan).await?.read(&url).await?)?
+                    read_partitions(&self.authorize_write(plan).await?, url).await?
                 {
                     by_spec.entry(spec_id).or_default().extend(
                         unassigned.remove(&data_url).map(|it| DataFile { partition, ..it }),

@@ -14,7 +14,7 @@ use apache_avro::{Codec, DeflateSettings, Schema, Writer};
 use bytes::Bytes;
 use serde_json::{Value, json};
 use shoal_catalog::decompress_avro_blocks;
-use shoal_core::{Error, ErrorKind, Result};
+use shoal_core::{Error, ErrorKind, Result, check_preemption};
 
 use crate::report_encoding_error;
 
@@ -23,7 +23,7 @@ const MAGIC: &[u8] = b"Obj\x01";
 type CodecResult<T> = std::result::Result<T, Box<dyn StdError>>;
 
 /// Each value is bytes. It has `avro.schema`.
-type Header = HashMap<String, Avro>;
+pub(crate) type Header = HashMap<String, Avro>;
 
 /// An Avro file whose records are decoded one at a time.
 pub(crate) struct Container<'a> {
@@ -84,6 +84,7 @@ pub(crate) fn write_container(
     };
     let mut writer = create_writer().map_err(report_encoding_error)?;
     write_records(&mut |record| {
+        check_preemption()?;
         writer.append_value(record).map(drop).map_err(report_encoding_error)
     })?;
     writer.into_inner().map(Bytes::from).map_err(report_encoding_error)

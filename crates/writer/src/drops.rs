@@ -102,7 +102,11 @@ impl Writer {
         let names = self.catalog.list_names(namespace).await.map_err(CommitError::Uncertain)?;
         let new_names = names.into_iter().filter(|it| !old_names.contains(it));
         let new_names = new_names.map(|it| (namespace.clone(), it)).collect();
-        match self.search_names(new_names, base.get_uuid()).await.map_err(CommitError::Uncertain)? {
+        match self
+            .search_names(new_names, base.get_uuid(), "")
+            .await
+            .map_err(CommitError::Uncertain)?
+        {
             Some(_) => Err(report_wrong_object(plan, "dropped")),
             None => Ok(()),
         }

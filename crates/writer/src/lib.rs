@@ -3,8 +3,9 @@
 //! - `planning` turns a statement into a plan, which the query's graph carries. `view_versions` has a view's.
 //!   `staged_targets` keeps that of a transaction on the table that its first statement found.
 //! - `data_files` divides rows by their `partitions` and writes them with `statistics`, as `written_files`.
+//!   `partition_order` sorts the rows of many partitions first.
 //!   `row_changes` has the rows that a statement removes, and `conflicts` checks that it still may.
-//! - [`shoal_commit`] commits the winning attempts' files exactly once.
+//! - [`shoal_commit`] commits the winning attempts' files exactly once. `staged_files` collects them.
 //!   `changes` gives it each request to the catalog, and `snapshots` and `manifests` the content.
 //!   `removed_files` lists what a replacement removes, and `containers` rewrites other engines' Avro files.
 //!   `drops` guards the catalogs that drop by name alone, and `object_search` finds a renamed object.
@@ -22,6 +23,7 @@ mod manifests;
 mod mounts;
 mod object_search;
 mod operators;
+mod partition_order;
 mod partition_specs;
 mod partitions;
 mod planning;
@@ -29,6 +31,7 @@ mod removed_files;
 mod row_changes;
 mod schemas;
 mod snapshots;
+mod staged_files;
 mod staged_targets;
 mod statistics;
 mod temporary;
@@ -36,7 +39,7 @@ mod view_versions;
 mod written_files;
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use chrono::Utc;
 use shoal_catalog::{Catalog, Committer};
@@ -59,6 +62,8 @@ const CLOCK_OFFSET_RANGE_MS: RangeInclusive<i64> = -1000..=2000;
 
 /// One node's part in all writes.
 pub struct Writer {
+    /// For the tasks that it spawns.
+    handle: Weak<Self>,
     catalog: Arc<Catalog>,
     committer: Arc<dyn Committer>,
     ledger: Arc<Ledger>,
@@ -80,7 +85,8 @@ impl Writer {
         upload_runtime: Handle,
         allows_writes: bool,
     ) -> Arc<Self> {
-        let writer = Arc::new(Self {
+        let writer = Arc::new_cyclic(|handle| Self {
+            handle: handle.clone(),
             committer: catalog.create_committer(),
             catalog,
             ledger,
@@ -140,6 +146,13 @@ fn create_unsupported_error(feature: impl std::fmt::Display) -> Error {
 
 fn report_encoding_error(error: impl std::fmt::Display) -> Error {
     Error::internal(format!("cannot encode or decode a part of a write: {error}"))
+}
+
+/// Runs `work` outside the asynchronous workers, which also serve clients.
+async fn run_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    tokio::task::spawn_blocking(work).await.map_err(report_encoding_error)?
 }
 
 /// Returns the elements of a JSON array, and none of any other value.

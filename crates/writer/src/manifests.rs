@@ -3,20 +3,23 @@
 use apache_avro::types::Value as Avro;
 use arrow::datatypes::DataType;
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_scan::Constant;
+use shoal_storage::Storage;
 use uuid::Uuid;
 
-use crate::containers::{Container, write_container};
+use crate::containers::{Container, Header, write_container};
 use crate::partitions::{PartitionField, Partitioner};
+use crate::row_changes::FILE_PATH_FIELD_ID;
+use crate::run_blocking;
 use crate::schemas::parse_fields;
 use crate::statistics::{decode_decimal, encode_bound, find_extremes, is_nan};
 use crate::written_files::{ColumnMetrics, DataFile};
 
-/// The name, ID and type of each field of a manifest list, and its name in format 1 if that differs.
-const LIST_FIELDS: [(&str, i32, &str, &str); 13] = [
-    ("manifest_path", 500, "string", ""),
+/// The name, ID and type of each integer field of a manifest list, and its name in format 1 if that differs.
+const LIST_FIELDS: [(&str, i32, &str, &str); 12] = [
     ("manifest_length", 501, "long", ""),
     ("partition_spec_id", 502, "int", ""),
     ("content", 517, "int", ""),
@@ -34,32 +37,57 @@ const ADDED_STATUS: i32 = 1;
 pub(crate) const DELETED_STATUS: i32 = 2;
 
 /// One entry of a manifest list.
-pub(crate) struct ManifestFile(Vec<(String, Avro)>);
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ManifestFile {
+    pub url: String,
+    /// The values of [`LIST_FIELDS`].
+    numbers: [i64; LIST_FIELDS.len()],
+    pub partitions: Option<Vec<PartitionSummary>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PartitionSummary {
+    contains_null: bool,
+    contains_nan: Option<bool>,
+    lower_bound: Option<Vec<u8>>,
+    upper_bound: Option<Vec<u8>>,
+}
+
+fn find_field_index(name: &str) -> usize {
+    LIST_FIELDS.iter().position(|it| it.0 == name).expect("a manifest has the field")
+}
 
 impl ManifestFile {
-    pub(crate) fn get_url(&self) -> &str {
-        match &self.0[0].1 {
-            Avro::String(url) => url,
-            _ => "",
-        }
-    }
-
-    /// Returns the integer field `name`, which must be among [`LIST_FIELDS`].
+    /// Returns the field `name`, which must be among [`LIST_FIELDS`].
     pub(crate) fn get_number(&self, name: &str) -> i64 {
-        match self.0.iter().find(|it| it.0 == name).map(|it| &it.1) {
-            Some(&Avro::Int(value)) => value.into(),
-            Some(&Avro::Long(value)) => value,
-            _ => 0,
-        }
+        self.numbers[find_field_index(name)]
     }
 
-    /// Replaces the field `name`, which must be `partitions` or among [`LIST_FIELDS`].
-    pub(crate) fn set_field(&mut self, name: &str, value: impl Into<Avro>) {
-        self.0.iter_mut().find(|it| it.0 == name).expect("a manifest has the field").1 =
-            value.into();
+    /// Replaces the field `name`, which must be among [`LIST_FIELDS`].
+    pub(crate) fn set_number(&mut self, name: &str, value: i64) {
+        self.numbers[find_field_index(name)] = value;
     }
 
-    pub(crate) fn has_live_files(&self) -> bool {
+    fn into_record(self) -> Avro {
+        let numbers = LIST_FIELDS.iter().zip(self.numbers).map(|(&(name, _, kind, _), value)| {
+            (name, if kind == "int" { Avro::Int(value as i32) } else { Avro::Long(value) })
+        });
+        let convert_summary = |it: PartitionSummary| {
+            create_record([
+                ("contains_null", it.contains_null.into()),
+                ("contains_nan", create_option(it.contains_nan.map(Avro::Boolean))),
+                ("lower_bound", create_option(it.lower_bound.map(Avro::Bytes))),
+                ("upper_bound", create_option(it.upper_bound.map(Avro::Bytes))),
+            ])
+        };
+        let partitions =
+            self.partitions.map(|it| Avro::Array(it.into_iter().map(convert_summary).collect()));
+        let fields = [("manifest_path", self.url.into())].into_iter().chain(numbers);
+        let fields = fields.chain([("partitions", create_option(partitions))]);
+        Avro::Record(fields.map(|(name, value)| (name.to_owned(), value)).collect())
+    }
+
+    fn has_live_files(&self) -> bool {
         self.get_number("added_files_count") + self.get_number("existing_files_count") > 0
     }
 }
@@ -93,51 +121,51 @@ pub(crate) fn encode_manifest(
         Vec::from_iter(values.map(|(value, field)| apply_logical_type(value, &field.result_type)))
     }));
     let names = list_avro_names(&fields);
-    let entries = files.iter().zip(&partitions).map(|(file, values)| {
+    let mut entries = files.iter().zip(&partitions).map(|(file, values)| {
         let values = values.iter().zip(&fields).map(|(value, field)| {
             create_option(convert_partition_value(value, &field.result_type))
         });
         create_entry(file, Avro::Record(names.iter().cloned().zip(values).collect()), snapshot.id)
     });
-    let content = encode_container(&create_entry_schema(&fields, &names), &header, entries)?;
+    let content = write_container(
+        create_header(&create_entry_schema(&fields, &names), &header),
+        |append_record| entries.try_for_each(append_record),
+    )?;
     let summarize = |(index, field): (usize, &PartitionField)| {
         let mut values = partitions.iter().map(|values| &values[index]);
         let (lower, upper) = find_extremes(values.clone()).unzip();
-        let encode = |bound: Option<Constant>| {
-            create_option(bound.map(|it| Avro::Bytes(encode_bound(&it, &field.result_type))))
-        };
-        create_record([
-            ("contains_null", values.clone().any(|it| *it == Constant::Null).into()),
-            ("contains_nan", create_option(Some(values.any(is_nan).into()))),
-            ("lower_bound", encode(lower)),
-            ("upper_bound", encode(upper)),
-        ])
+        let encode =
+            |bound: Option<Constant>| bound.map(|it| encode_bound(&it, &field.result_type));
+        PartitionSummary {
+            contains_null: values.clone().any(|it| *it == Constant::Null),
+            contains_nan: Some(values.any(is_nan)),
+            lower_bound: encode(lower),
+            upper_bound: encode(upper),
+        }
     };
-    let values = [
-        url.into(),
-        Avro::Long(content.len() as i64),
-        Avro::Int(spec["spec-id"].as_i64().unwrap_or_default() as i32),
-        Avro::Int(has_deletes.into()),
-        snapshot.sequence_number.into(),
-        snapshot.sequence_number.into(),
-        snapshot.id.into(),
-        Avro::Int(files.len() as i32),
-        Avro::Int(0),
-        Avro::Int(0),
-        Avro::Long(files.iter().map(|it| it.row_count).sum()),
-        Avro::Long(0),
-        Avro::Long(0),
-    ];
-    let mut entry = Vec::from_iter(LIST_FIELDS.iter().map(|it| it.0.to_owned()).zip(values));
-    entry.push((
-        "partitions".to_owned(),
-        create_option(Some(Avro::Array(fields.iter().enumerate().map(summarize).collect()))),
-    ));
-    Ok((content, ManifestFile(entry)))
+    let partitions = Some(fields.iter().enumerate().map(summarize).collect());
+    let mut manifest =
+        ManifestFile { url: url.to_owned(), numbers: Default::default(), partitions };
+    for (name, value) in [
+        ("manifest_length", content.len() as i64),
+        ("partition_spec_id", spec["spec-id"].as_i64().unwrap_or_default()),
+        ("content", has_deletes.into()),
+        ("sequence_number", snapshot.sequence_number),
+        ("min_sequence_number", snapshot.sequence_number),
+        ("added_snapshot_id", snapshot.id),
+        ("added_files_count", files.len() as i64),
+        ("added_rows_count", files.iter().map(|it| it.row_count).sum()),
+    ] {
+        manifest.set_number(name, value);
+    }
+    Ok((content, manifest))
 }
 
+/// Returns a list of `manifests`, and of those with live files in `inherited`, the URL and the content of
+/// another list. It holds one entry of that at a time.
 pub(crate) fn encode_manifest_list(
     manifests: Vec<ManifestFile>,
+    inherited: Option<(String, Bytes)>,
     snapshot: SnapshotVersion,
     parent_id: Option<i64>,
 ) -> Result<Bytes> {
@@ -147,9 +175,9 @@ pub(crate) fn encode_manifest_list(
         define_optional("lower_bound", 510, "bytes".into()),
         define_optional("upper_bound", 511, "bytes".into()),
     ];
-    let mut fields = Vec::from_iter(
-        LIST_FIELDS.iter().map(|&(name, id, kind, _)| define_field(name, id, kind.into())),
-    );
+    let mut fields = vec![define_field("manifest_path", 500, "string".into())];
+    fields
+        .extend(LIST_FIELDS.iter().map(|&(name, id, kind, _)| define_field(name, id, kind.into())));
     fields.push(define_optional(
         "partitions",
         507,
@@ -160,61 +188,72 @@ pub(crate) fn encode_manifest_list(
         ("parent-snapshot-id", json!(parent_id).to_string()),
         ("sequence-number", snapshot.sequence_number.to_string()),
     ];
-    encode_container(
-        &define_record("manifest_file", &fields),
-        &header,
-        manifests.into_iter().map(|it| Avro::Record(it.0)),
-    )
+    let header = create_header(&define_record("manifest_file", &fields), &header);
+    write_container(header, |append_record| {
+        let mut append = |manifest: ManifestFile| append_record(manifest.into_record());
+        manifests.into_iter().try_for_each(&mut append)?;
+        inherited.map_or(Ok(()), |(url, content)| visit_live_manifests(&url, &content, append))
+    })
 }
 
-/// Reads the list of any writer. A list of format 1 has no sequence numbers, which are then 0.
-pub(crate) fn decode_manifest_list(url: &str, content: &[u8]) -> Result<Vec<ManifestFile>> {
-    let report_error = |cause: &dyn std::fmt::Display| {
-        Error::new(ErrorKind::Corrupt, format!("cannot extend the manifest list {url}: {cause}"))
+/// Calls `visit` for each manifest with live files in the list of any writer. A list of format 1 has no
+/// sequence numbers, which are then 0.
+pub(crate) fn visit_live_manifests(
+    url: &str,
+    content: &[u8],
+    mut visit: impl FnMut(ManifestFile) -> Result<()>,
+) -> Result<()> {
+    let report_absence = |name: &str| {
+        let message = format!("cannot extend the manifest list {url}: an entry has no {name}");
+        Error::new(ErrorKind::Corrupt, message)
     };
-    let convert_entry = |entry: Avro| {
-        let convert_field = |&(name, _, kind, old_name): &(&str, i32, &str, &str)| {
-            let value = match (find_value(&entry, name).or(find_value(&entry, old_name)), name) {
-                (Some(Avro::Int(value)), _) if kind == "long" => Avro::Long((*value).into()),
-                (Some(value), _) => value.clone(),
-                (None, "content") => Avro::Int(0),
-                (None, "sequence_number" | "min_sequence_number") => Avro::Long(0),
-                (None, _) => return Err(report_error(&format!("an entry has no {name}"))),
-            };
-            Ok((name.to_owned(), value))
-        };
-        let mut fields = LIST_FIELDS.iter().map(convert_field).collect::<Result<Vec<_>>>()?;
-        let convert_summary = |summary: &Avro| {
-            let copy_optional = |name| (name, create_option(find_value(summary, name).cloned()));
-            let contains_null = (
-                "contains_null",
-                find_value(summary, "contains_null").cloned().unwrap_or(true.into()),
-            );
-            create_record([
-                contains_null,
-                copy_optional("contains_nan"),
-                copy_optional("lower_bound"),
-                copy_optional("upper_bound"),
-            ])
-        };
-        let summaries = match find_value(&entry, "partitions") {
-            Some(Avro::Array(summaries)) => {
-                Some(Avro::Array(summaries.iter().map(convert_summary).collect()))
-            }
+    let convert_summary = |summary: &Avro| {
+        let find_flag = |name| find_value(summary, name).map(|it| *it != false.into());
+        let find_bytes = |name| match find_value(summary, name) {
+            Some(Avro::Bytes(bytes)) => Some(bytes.clone()),
             _ => None,
         };
-        fields.push(("partitions".to_owned(), create_option(summaries)));
-        Ok(ManifestFile(fields))
+        PartitionSummary {
+            contains_null: find_flag("contains_null").unwrap_or(true),
+            contains_nan: find_flag("contains_nan"),
+            lower_bound: find_bytes("lower_bound"),
+            upper_bound: find_bytes("upper_bound"),
+        }
     };
-    let mut manifests = Vec::new();
-    Container::open(url, content)?
-        .visit_records(|entry| convert_entry(entry).map(|it| manifests.push(it)))?;
-    Ok(manifests)
+    Container::open(url, content)?.visit_records(|entry| {
+        let Some(Avro::String(url)) = find_value(&entry, "manifest_path") else {
+            return Err(report_absence("manifest_path"));
+        };
+        let mut numbers = [0; LIST_FIELDS.len()];
+        for (number, &(name, .., old_name)) in numbers.iter_mut().zip(&LIST_FIELDS) {
+            *number =
+                match (find_value(&entry, name).or_else(|| find_value(&entry, old_name)), name) {
+                    (Some(&Avro::Int(value)), _) => value.into(),
+                    (Some(&Avro::Long(value)), _) => value,
+                    (None, "content" | "sequence_number" | "min_sequence_number") => 0,
+                    _ => return Err(report_absence(name)),
+                };
+        }
+        let partitions = match find_value(&entry, "partitions") {
+            Some(Avro::Array(summaries)) => Some(summaries.iter().map(convert_summary).collect()),
+            _ => None,
+        };
+        let manifest = ManifestFile { url: url.clone(), numbers, partitions };
+        if manifest.has_live_files() { visit(manifest) } else { Ok(()) }
+    })
 }
 
 /// Returns the URL and the partition of each live file in the manifest of any writer. The values lack
 /// their logical types.
-pub(crate) fn decode_partitions(url: &str, content: &[u8]) -> Result<Vec<(String, Vec<Constant>)>> {
+pub(crate) async fn read_partitions(
+    storage: &Storage,
+    url: String,
+) -> Result<Vec<(String, Vec<Constant>)>> {
+    let content = storage.read(&url).await?;
+    run_blocking(move || decode_partitions(&url, &content)).await
+}
+
+fn decode_partitions(url: &str, content: &[u8]) -> Result<Vec<(String, Vec<Constant>)>> {
     let report_error = |cause: &dyn std::fmt::Display| {
         Error::new(ErrorKind::Corrupt, format!("cannot read the partitions in {url}: {cause}"))
     };
@@ -341,11 +380,18 @@ fn create_entry_schema(partition: &[PartitionField], names: &[String]) -> Value 
 }
 
 fn create_entry(file: &DataFile, partition: Avro, snapshot_id: i64) -> Avro {
-    let create_map = |get_value: fn(&ColumnMetrics) -> Option<Avro>| {
+    let create_map = |get_value: &dyn Fn(&ColumnMetrics) -> Option<Avro>| {
         let create_pair = |it: &ColumnMetrics| {
             Some(create_record([("key", it.field_id.into()), ("value", get_value(it)?)]))
         };
         create_option(Some(Avro::Array(file.columns.iter().filter_map(create_pair).collect())))
+    };
+    // Equal bounds, which are not truncated, tell readers that a delete file belongs to one data file.
+    let get_bounds = |column: &ColumnMetrics| match &file.deleted_url {
+        Some(url) if column.field_id == FILE_PATH_FIELD_ID => {
+            Some((url.clone().into(), url.clone().into()))
+        }
+        _ => column.bounds.clone(),
     };
     let data_file = create_record([
         ("content", Avro::Int(file.deleted_url.is_some().into())),
@@ -354,12 +400,12 @@ fn create_entry(file: &DataFile, partition: Avro, snapshot_id: i64) -> Avro {
         ("partition", partition),
         ("record_count", file.row_count.into()),
         ("file_size_in_bytes", file.size_bytes.into()),
-        ("column_sizes", create_map(|it| Some(it.size_bytes.into()))),
-        ("value_counts", create_map(|it| Some(it.value_count.into()))),
-        ("null_value_counts", create_map(|it| it.null_count.map(Avro::Long))),
-        ("nan_value_counts", create_map(|it| it.nan_count.map(Avro::Long))),
-        ("lower_bounds", create_map(|it| Some(Avro::Bytes(it.bounds.clone()?.0)))),
-        ("upper_bounds", create_map(|it| Some(Avro::Bytes(it.bounds.clone()?.1)))),
+        ("column_sizes", create_map(&|it| Some(it.size_bytes.into()))),
+        ("value_counts", create_map(&|it| Some(it.value_count.into()))),
+        ("null_value_counts", create_map(&|it| it.null_count.map(Avro::Long))),
+        ("nan_value_counts", create_map(&|it| it.nan_count.map(Avro::Long))),
+        ("lower_bounds", create_map(&|it| Some(Avro::Bytes(get_bounds(it)?.0)))),
+        ("upper_bounds", create_map(&|it| Some(Avro::Bytes(get_bounds(it)?.1)))),
         (
             "split_offsets",
             create_option(Some(Avro::Array(
@@ -450,13 +496,8 @@ fn create_option(value: Option<Avro>) -> Avro {
     Avro::Union(value.is_some().into(), value.unwrap_or(Avro::Null).into())
 }
 
-fn encode_container(
-    schema: &Value,
-    header: &[(&str, String)],
-    mut records: impl Iterator<Item = Avro>,
-) -> Result<Bytes> {
+fn create_header(schema: &Value, entries: &[(&str, String)]) -> Header {
     let fixed = [("avro.schema", schema.to_string()), ("format-version", "2".to_owned())];
-    let entries = header.iter().chain(&fixed);
-    let header = entries.map(|(key, value)| ((*key).to_owned(), Avro::Bytes(value.clone().into())));
-    write_container(header.collect(), |append_record| records.try_for_each(append_record))
+    let entries = entries.iter().chain(&fixed);
+    entries.map(|(key, value)| ((*key).to_owned(), Avro::Bytes(value.clone().into()))).collect()
 }

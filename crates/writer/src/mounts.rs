@@ -3,9 +3,9 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use shoal_commit::{Change, WritePlan};
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_ledger::WrittenTable;
 
 use crate::Writer;
-use crate::written_files::DataFile;
 
 const MAX_CONCURRENT_CHECKS: usize = 16;
 
@@ -16,7 +16,7 @@ impl Writer {
         let Some(layout) = &plan.layout else { return Ok(()) };
         if let Change::CreateTable { staged, .. } = &plan.change {
             let location = staged["location"].as_str().unwrap_or_default();
-            return self.storage.check_mount(get_parent_url(location)).await;
+            return self.storage.check_shared_mount(get_parent_url(location)).await;
         }
         let data_url = get_parent_url(&layout.directory_url);
         if get_parent_url(data_url) != get_parent_url(&layout.metadata_url) {
@@ -25,10 +25,22 @@ impl Writer {
         self.storage.check_mount(&layout.metadata_url).await
     }
 
-    /// Fails unless each local file among `files` exists at this node, which has read their table.
-    pub(crate) async fn check_local_files(&self, files: &[DataFile]) -> Result<()> {
-        let urls = files.iter().map(|it| it.url.clone());
-        let urls = Vec::from_iter(urls.filter(|it| self.storage.find_local_path(it).is_some()));
+    /// Like [`Self::check_mounts`], without the plan.
+    pub(crate) async fn check_table_mount(&self, table: &WrittenTable) -> Result<()> {
+        match table.is_new {
+            true => {
+                self.storage
+                    .check_shared_mount(get_parent_url(get_parent_url(&table.metadata_url)))
+                    .await
+            }
+            false => self.storage.check_mount(&table.metadata_url).await,
+        }
+    }
+
+    /// Fails unless each local file among `urls` exists at this node, which has read their table.
+    pub(crate) async fn check_local_files(&self, urls: impl Iterator<Item = &str>) -> Result<()> {
+        let urls = urls.filter(|it| self.storage.find_local_path(it).is_some());
+        let urls = Vec::from_iter(urls.map(String::from));
         let checks = stream::iter(urls).map(|url| async move {
             self.storage.head_optional(&url).await?.map(drop).ok_or_else(|| {
                 let message =

@@ -12,11 +12,12 @@ const MAX_CONCURRENT_LOADS: usize = 16;
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Writer {
-    /// Searches `namespace` first, and then the rest of its catalog.
+    /// Searches `namespace` first, and then the rest of its catalog. The object's metadata file is below `location`.
     pub(crate) async fn search_catalog(
         &self,
         namespace: &str,
         uuid: &str,
+        location: &str,
     ) -> Result<Option<StoredObject>> {
         // The directory is the name, and the metadata has absolute paths.
         if self.committer.reads_directories(namespace) {
@@ -28,7 +29,7 @@ impl Writer {
             let mut names =
                 Vec::from_iter(objects.map(|it| (qualify_namespace(catalog, &it.0), it.1)));
             names.sort_by_key(|it| it.0 != namespace);
-            self.search_names(names, uuid).await
+            self.search_names(names, uuid, location).await
         };
         tokio::time::timeout(SEARCH_TIMEOUT, search).await.unwrap_or_else(|_| {
             let message =
@@ -43,9 +44,10 @@ impl Writer {
         &self,
         names: Vec<(String, String)>,
         uuid: &str,
+        location: &str,
     ) -> Result<Option<StoredObject>> {
         let load_object = |(namespace, name): (String, String)| async move {
-            match self.committer.load_object(&namespace, &name).await {
+            match self.committer.load_object_below(&namespace, &name, location).await {
                 Err(error) if !error.kind.is_transient() => Ok(None),
                 result => result,
             }

@@ -171,7 +171,7 @@ impl Target<'_> {
     fn describe_written_table(&self, change: &Change, layout: &FileLayout) -> Option<WrittenTable> {
         let (metadata, is_new) = match change {
             Change::CreateTable { staged, .. } => (staged, true),
-            _ => (&self.existing.as_ref()?.metadata, false),
+            _ => (&*self.existing.as_ref()?.metadata, false),
         };
         Some(WrittenTable {
             namespace: self.namespace.clone(),
@@ -365,6 +365,7 @@ impl Writer {
                 change,
                 layout,
                 key: None,
+                staged_files: None,
             },
             target_columns,
             table_columns,

@@ -6,13 +6,15 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_storage::Storage;
-use tokio::task::spawn_blocking;
+use tokio::sync::Semaphore;
 
 use crate::containers::{Container, write_container};
 use crate::manifests::{DELETED_STATUS, ManifestFile, SnapshotVersion, find_value};
-use crate::report_encoding_error;
+use crate::run_blocking;
 
-const MAX_CONCURRENT_REWRITES: usize = 4;
+const MAX_CONCURRENT_REWRITES: usize = 64;
+/// The size of the manifests that are rewritten at one time, unless there is only one.
+const MAX_REWRITTEN_BYTES: i64 = 16 << 20;
 const STATISTICS_FIELDS: [&str; 6] = [
     "column_sizes",
     "value_counts",
@@ -29,8 +31,11 @@ pub(crate) async fn write_removals(
     url_prefix: &str,
     snapshot: SnapshotVersion,
 ) -> Result<Vec<ManifestFile>> {
+    let budget = &Semaphore::new(MAX_REWRITTEN_BYTES as usize);
     let rewrites =
         stream::iter(manifests.into_iter().enumerate()).map(|(index, mut manifest)| async move {
+            let size_bytes = manifest.get_number("manifest_length").clamp(0, MAX_REWRITTEN_BYTES);
+            let _permits = budget.acquire_many(size_bytes as u32).await;
             let content = match rewrite_manifest(storage, &manifest, snapshot.id).await {
                 Err(error) if is_unreadable(&error) => {
                     tracing::warn!(%error, "a replacement omits the entries of an unreadable manifest");
@@ -47,22 +52,21 @@ pub(crate) async fn write_removals(
             };
             let (file_count, row_count) = (count_live("files"), count_live("rows"));
             for (name, value) in [
-                ("manifest_path", Avro::from(url.as_str())),
-                ("manifest_length", Avro::Long(content.len() as i64)),
-                ("sequence_number", snapshot.sequence_number.into()),
-                ("min_sequence_number", snapshot.sequence_number.into()),
-                ("added_snapshot_id", snapshot.id.into()),
-                ("added_files_count", Avro::Int(0)),
-                ("existing_files_count", Avro::Int(0)),
-                ("deleted_files_count", Avro::Int(file_count as i32)),
-                ("added_rows_count", Avro::Long(0)),
-                ("existing_rows_count", Avro::Long(0)),
-                ("deleted_rows_count", row_count.into()),
-                // A replacement may change the type of a partition column, and so that of its bounds.
-                ("partitions", Avro::Union(0, Avro::Null.into())),
+                ("manifest_length", content.len() as i64),
+                ("sequence_number", snapshot.sequence_number),
+                ("min_sequence_number", snapshot.sequence_number),
+                ("added_snapshot_id", snapshot.id),
+                ("added_files_count", 0),
+                ("existing_files_count", 0),
+                ("deleted_files_count", file_count),
+                ("added_rows_count", 0),
+                ("existing_rows_count", 0),
+                ("deleted_rows_count", row_count),
             ] {
-                manifest.set_field(name, value);
+                manifest.set_number(name, value);
             }
+            // A replacement may change the type of a partition column, and so that of its bounds.
+            (manifest.url, manifest.partitions) = (url.clone(), None);
             storage.write_object(&url, content).await.map(|()| Some(manifest))
         });
     let manifests: Vec<_> = rewrites.buffered(MAX_CONCURRENT_REWRITES).try_collect().await?;
@@ -81,8 +85,7 @@ async fn rewrite_manifest(
     manifest: &ManifestFile,
     snapshot_id: i64,
 ) -> Result<Bytes> {
-    let (url, sequence_number) =
-        (manifest.get_url().to_owned(), manifest.get_number("sequence_number"));
+    let (url, sequence_number) = (manifest.url.clone(), manifest.get_number("sequence_number"));
     let content = storage.read(&url).await?;
     let rewrite = move || {
         let container = Container::open(&url, &content)?;
@@ -96,7 +99,7 @@ async fn rewrite_manifest(
             })
         })
     };
-    spawn_blocking(rewrite).await.map_err(report_encoding_error)?
+    run_blocking(rewrite).await
 }
 
 fn mark_deleted(entry: &mut Avro, snapshot_id: i64, manifest_sequence_number: i64) {

@@ -117,9 +117,6 @@ def test_node_that_the_store_refuses_withdraws_and_returns(store_cluster, code, 
     wait_until(lambda: is_ready(faulty))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=psycopg.errors.InsufficientPrivilege, reason="no peer gets the commit"
-)
 def test_write_is_committed_by_a_peer_if_the_lake_refuses_its_driver(store_cluster):
     (store, cluster), has_data_file = store_cluster, threading.Event()
 

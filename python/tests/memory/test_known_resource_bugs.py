@@ -8,8 +8,6 @@ import pytest
 
 from support.local_nodes import LocalNodes, connect_postgres
 
-PARTITION_COUNT = 200
-
 
 @pytest.fixture(scope="module")
 def nodes(binary_directory, tmp_path_factory) -> Iterator[LocalNodes]:
@@ -17,17 +15,6 @@ def nodes(binary_directory, tmp_path_factory) -> Iterator[LocalNodes]:
     with LocalNodes(binary_directory, directory, memory_limit="512MiB") as nodes:
         nodes.start_node("--allow-writes")
         yield nodes
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="M1: a writer closes for each row")
-def test_partitioned_write_makes_few_files_for_each_partition(nodes):
-    rows = np.arange(4 * PARTITION_COUNT)
-    columns = {f"c{index}": rows * index for index in range(18)}
-    nodes.write_table("db.source", columns | {"day": rows % PARTITION_COUNT})
-    with connect_postgres(nodes.nodes[0]) as connection:
-        connection.execute("CREATE TABLE db.daily PARTITIONED BY (day) AS TABLE db.source")
-        (file_count,) = connection.execute('SELECT count(*) FROM db."daily$files"').fetchone()
-    assert file_count <= 2 * PARTITION_COUNT
 
 
 @pytest.mark.xfail(

@@ -142,6 +142,35 @@ def test_losing_creation_needs_no_other_table(cluster, contended_name):
     assert "42P07" in call_api(node, f"/v1/queries/{query_id}").text
 
 
+def test_losing_creation_with_the_nodes_own_credentials_needs_no_other_table(
+    binary_directory, minio, tmp_path, cluster, contended_name
+):
+    server = replace(cluster.server, environment=minio.get_environment())
+    with (
+        WritableCluster(binary_directory, tmp_path, server) as other,
+        pytest.raises(errors.DuplicateTable),
+    ):
+        other.start_node()
+        other.connect().execute(f"CREATE TABLE {contended_name} (id int)")
+
+
+def test_repeated_creation_reports_its_rows_after_a_rename(binary_directory, stand_in, tmp_path):
+    def intercept(request):
+        if request.headers["X-Amz-Target"].endswith(".CreateTable"):
+            request.forward()
+            server.writer.rename_table("db.t", "db.renamed")
+            server.writer.create_table("db.t", pa.schema({"id": pa.int32()}))
+
+    with (
+        run_glue(stand_in, tmp_path) as server,
+        run_proxy(server.environment["AWS_ENDPOINT_URL_GLUE"]) as proxy,
+    ):
+        proxy.intercept, server.environment["AWS_ENDPOINT_URL_GLUE"] = intercept, proxy.url
+        with run_writable_cluster(binary_directory, tmp_path, server) as cluster:
+            sql = "CREATE TABLE IF NOT EXISTS db.t AS VALUES (1), (2)"
+            assert cluster.connect().execute(sql).rowcount == 2
+
+
 def test_repeated_rename_and_drop_succeed(cluster, connection):
     names, name = list_names(cluster), create_table(cluster, 1)
     cluster.proxy.intercept = lambda it: repeat_request(it) if is_change(it) else None

@@ -13,7 +13,8 @@ from pyiceberg.manifest import ManifestEntryStatus
 
 from shoal_faults.http_proxy import repeat_request, run_proxy
 from support.catalog_servers import run_hadoop
-from support.local_nodes import call_api, submit_query
+from support.local_nodes import LocalNodes, call_api, connect_postgres, submit_query
+from support.nodes import wait_until
 from support.writable_clusters import WritableCluster
 
 METADATA_SUFFIX = ".metadata.json"
@@ -105,16 +106,10 @@ def test_late_commit_to_a_deleted_table_is_revoked(cluster, connection, table, i
     assert connection.execute(f"TABLE db.{table}").fetchall() == [(7,)]
 
 
-@pytest.mark.parametrize(
-    "delay_seconds",
-    [0.5, pytest.param(7, marks=pytest.mark.xfail(strict=True, reason="K1: the wait is 5 s"))],
-)
-def test_commit_that_a_rename_overwrites_is_repeated(cluster, connection, table, delay_seconds):
+def test_commit_that_a_rename_overwrites_is_repeated(cluster, connection, table):
     directory = cluster.lake / table / "metadata"
     temporary_path = directory / f"{uuid.uuid4()}{METADATA_SUFFIX}"
-    rename = threading.Timer(
-        delay_seconds, temporary_path.replace, [directory / "v2.metadata.json"]
-    )
+    rename = threading.Timer(0.5, temporary_path.replace, [directory / "v2.metadata.json"])
 
     def start_rename(request):
         """Iceberg's `HadoopTables` has found the next version absent."""
@@ -129,6 +124,45 @@ def test_commit_that_a_rename_overwrites_is_repeated(cluster, connection, table,
     rename.join()
     assert list_ids(cluster, table) == [1, 2]
     assert cluster.load_table(f"db.{table}").properties["writer"] == "java"
+
+
+def test_stalled_rename_cannot_overwrite_a_confirmed_commit(binary_directory, tmp_path):
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        connection = connect_postgres(nodes.start_node("--allow-writes"))
+        connection.execute("CREATE TABLE db.t AS SELECT 1 AS id")
+        directory = tmp_path / "warehouse/db/t/metadata"
+        temporary_path = directory / f"{uuid.uuid4()}{METADATA_SUFFIX}"
+        shutil.copy(directory / "v1.metadata.json", temporary_path)
+        connection.execute("INSERT INTO db.t VALUES (2)")
+        with pytest.raises(FileNotFoundError):
+            temporary_path.replace(directory / "v2.metadata.json")
+        assert connection.execute("TABLE db.t ORDER BY id").fetchall() == [(1,), (2,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K1: nothing stops a running copy")
+def test_stalled_copy_cannot_overwrite_a_confirmed_commit(cluster, connection, table):
+    directory = cluster.lake / table / "metadata"
+    content = (directory / "v1.metadata.json").read_bytes()
+    (directory / f"{uuid.uuid4()}{METADATA_SUFFIX}").write_bytes(content)
+    connection.execute(f"INSERT INTO db.{table} VALUES (2)")
+    (directory / "v2.metadata.json").write_bytes(content)
+    assert list_ids(cluster, table) == [1, 2]
+
+
+@pytest.mark.parametrize("file_count", [1, 100])
+def test_failure_does_not_wait_for_the_deletion_of_files(cluster, connection, table, file_count):
+    def count_files():
+        return len(list((cluster.lake / f"{table}_new").rglob("*.parquet")))
+
+    denial = 403, {}, b"<Error><Code>AccessDenied</Code></Error>"
+    cluster.proxy.intercept = lambda it: denial if it.is_upload(".avro") else None
+    source = f"SELECT id FROM generate_series(1, {file_count}) AS g(id)"
+    with cluster.proxy.hold_requests(lambda it: it.method in ("DELETE", "POST")) as paths:
+        with pytest.raises(errors.InsufficientPrivilege):
+            connection.execute(f"CREATE TABLE db.{table}_new PARTITIONED BY (id) AS {source}")
+        # A deletion is repeated after 20 s.
+        assert count_files() >= file_count and len(paths) <= min(file_count, 16)
+    wait_until(lambda: count_files() == 0)
 
 
 @pytest.mark.parametrize(

@@ -1,5 +1,7 @@
 """Lost and delayed requests to a real Hive metastore."""
 
+import os
+import signal
 import socket
 import socketserver
 import threading
@@ -7,9 +9,10 @@ import time
 from contextlib import suppress
 
 import pytest
+from hive_metastore.ttypes import ShowLocksRequest
 from pyiceberg.catalog.hive import HiveCatalog
 
-from support.local_nodes import LocalNodes, connect_postgres
+from support.local_nodes import LocalNodes, call_api, connect_postgres, submit_query
 from support.spark import run_metastore
 
 #: Shoal's timeout for one request is 10 s.
@@ -49,6 +52,7 @@ def proxy(binary_directory, tmp_path_factory):
         proxy.daemon_threads = True
         threading.Thread(target=proxy.serve_forever, daemon=True).start()
         nodes.catalog_url = f"thrift://127.0.0.1:{proxy.server_address[1]}"
+        proxy.nodes = nodes
         proxy.connection = connect_postgres(nodes.start_node("--allow-writes"))
         proxy.connection.execute("CREATE SCHEMA db")
         yield proxy
@@ -105,6 +109,32 @@ def test_insert_survives_a_lost_message(proxy, fault):
 
     insert_row(proxy, f"db.{fault}", lose_message)
     assert not faults
+
+
+@pytest.mark.parametrize("is_applied", [False, True])
+def test_takeover_commits_despite_the_lock_of_a_lost_node(proxy, is_applied):
+    name, survivor = f"locked_{int(is_applied)}", proxy.nodes.nodes[0]
+    proxy.intercept = lambda *_: False
+    proxy.connection.execute(f"CREATE TABLE db.{name} AS SELECT 1 AS id")
+    victims = [proxy.nodes.start_node("--allow-writes")]
+    proxy.nodes.wait_for_members()
+
+    def kill_holder(method, content, upstream):
+        if not victims or not is_commit(method, content):
+            return False
+        proxy.nodes.nodes.remove(victims[0])
+        os.kill(victims.pop()["pid"], signal.SIGKILL)
+        if is_applied:
+            upstream.sendall(content)
+            upstream.recv(1 << 16)
+        return True
+
+    proxy.intercept = kill_holder
+    query_id = submit_query(victims[0], f"INSERT INTO db.{name} VALUES (2)")
+    assert call_api(survivor, f"/v1/queries/{query_id}/result").json()["rows"] == [[1]]
+    assert proxy.connection.execute(f"TABLE db.{name} ORDER BY id").fetchall() == [(1,), (2,)]
+    with proxy.catalog._client as client:
+        assert not victims and not client.show_locks(ShowLocksRequest("db", name)).locks
 
 
 def test_lock_is_kept_while_a_commit_is_pending(proxy):

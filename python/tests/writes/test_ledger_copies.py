@@ -90,28 +90,104 @@ def test_node_on_a_backup_or_a_restore_changes_no_file(cluster, is_cancelled):
     cluster.connect(-1).execute("INSERT INTO db.t VALUES (2)")
 
 
-@pytest.mark.parametrize(
-    ("is_cancelled", "sql"),
-    [
-        (False, INSERT),
-        (True, INSERT),
-        pytest.param(
-            True,
-            "CREATE TABLE db.other AS SELECT 1 AS id",
-            marks=pytest.mark.xfail(strict=True, reason="a cancelled creation leaves no trace"),
-        ),
-    ],
-)
-def test_rollback_that_keeps_the_cluster_record_changes_no_table(cluster, is_cancelled, sql):
-    query_id = back_up_running_insert(cluster, is_cancelled, sql)
+def roll_back_ledger(cluster):
+    """Restore the backup, but keep the object `cluster`."""
     for path in cluster.ledger.iterdir():
         if path.is_dir():
             shutil.rmtree(path)
     for path in (cluster.directory / "backup").iterdir():
         if path.is_dir():
             shutil.copytree(path, cluster.ledger / path.name)
+
+
+@pytest.mark.parametrize(
+    ("is_cancelled", "sql"),
+    [
+        (False, INSERT),
+        (True, INSERT),
+        (True, "CREATE TABLE db.other AS SELECT 1 AS id"),
+    ],
+)
+def test_rollback_that_keeps_the_cluster_record_changes_no_table(cluster, is_cancelled, sql):
+    query_id = back_up_running_insert(cluster, is_cancelled, sql)
+    roll_back_ledger(cluster)
     assert "40003" in str(wait_for_status(cluster.start_node(), query_id).get("error"))
     assert list_ids(cluster) == ([] if is_cancelled else [1])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a read-only node leaves no trace")
+def test_write_that_a_read_only_node_cancelled_does_not_commit_after_a_rollback(cluster):
+    node = cluster.start_node(environment=cluster.proxied)
+    cluster.connect().execute("CREATE TABLE db.t (id int)")
+    with cluster.proxy.hold_uploads(".parquet") as wait_for_upload:
+        query_id = submit_query(node, INSERT)
+        wait_for_upload()
+        copy_ledger(cluster.ledger, cluster.directory / "backup")
+        kill_nodes(cluster)
+    cancel_query(cluster.start_node(allows_writes=False), query_id)
+    kill_nodes(cluster)
+    roll_back_ledger(cluster)
+    wait_for_status(cluster.start_node(), query_id)
+    assert list_ids(cluster) == []
+
+
+def test_keyed_write_is_not_repeated_after_a_rollback(cluster):
+    node = cluster.start_node()
+    cluster.connect().execute("CREATE TABLE db.t (id int)")
+    copy_ledger(cluster.ledger, cluster.directory / "backup")
+    wait_for_status(node, submit_query(node, INSERT, idempotency_key="load"))
+    kill_nodes(cluster)
+    roll_back_ledger(cluster)
+    node = cluster.start_node()
+    query_id = submit_query(node, INSERT, idempotency_key="load")
+    assert wait_for_status(node, query_id)["state"] == "succeeded"
+    assert list_ids(cluster) == [1]
+
+
+def test_cancelled_drop_does_not_apply_after_a_rollback(binary_directory, stand_in, tmp_path):
+    with (
+        run_sqlite(stand_in, tmp_path) as server,
+        run_proxy(stand_in.endpoint) as proxy,
+        WritableCluster(binary_directory, tmp_path, server) as cluster,
+    ):
+        server.writer.create_namespace("db")
+        server.writer.create_table("db.t", pa.schema({"id": pa.int32()}))
+        (stand_in.root / "drop-ledger").mkdir()
+        cluster.ledger, cluster.ledger_url = stand_in.root / "drop-ledger", "s3://drop-ledger"
+        node = cluster.start_node(environment={"AWS_ENDPOINT_URL": proxy.url})
+        outage = 503, {}, b""
+        proxy.intercept = lambda it: outage if b'"Committing"' in it.body else None
+        query_id = submit_query(node, "DROP TABLE db.t")
+        copy_ledger(cluster.ledger, tmp_path / "backup")
+        assert cancel_query(node, query_id)["state"] == "cancelled"
+        kill_nodes(cluster)
+        roll_back_ledger(cluster)
+        assert "40003" in str(wait_for_status(cluster.start_node(), query_id).get("error"))
+        assert server.writer.table_exists("db.t")
+
+
+def test_write_whose_accept_record_a_peer_stores_is_no_copy(cluster, stand_in):
+    (stand_in.root / "relayed-ledger").mkdir()
+    cluster.ledger_url = "s3://relayed-ledger"
+    faulty, peer = cluster.start_node(environment=cluster.proxied), cluster.start_node()
+    cluster.wait_for_members()
+    cluster.connect().execute("CREATE TABLE db.t (id int)")
+    outage = 503, {}, b""
+    cluster.proxy.intercept = lambda it: (
+        outage if it.method == "PUT" and it.path.startswith("/relayed-ledger") else None
+    )
+    assert wait_for_status(peer, submit_query(faulty, INSERT))["state"] == "succeeded"
+    assert list_ids(cluster) == [1]
+
+
+def test_conflict_check_of_a_replacement_is_a_required_feature(cluster):
+    """A node of 1ef05d79 would otherwise finish the commit without that check."""
+    node = cluster.start_node()
+    cluster.connect().execute("CREATE TABLE db.t AS SELECT 1 AS id")
+    for sql, is_required in [(INSERT, False), ("CREATE OR REPLACE TABLE db.t AS TABLE db.t", True)]:
+        wait_for_status(node, query_id := submit_query(node, sql))
+        (step,) = cluster.ledger.rglob(f"{query_id}.step-0")
+        assert (b'"requires":["extended_write_plan"]' in step.read_bytes()) == is_required
 
 
 def test_keyed_write_is_not_repeated_by_a_ledger_that_lacks_its_key(cluster):

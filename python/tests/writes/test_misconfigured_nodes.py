@@ -3,9 +3,11 @@
 import subprocess
 import time
 
+import psycopg
 import pytest
 
 from support.local_nodes import LocalNodes, connect_postgres, run_query
+from support.nodes import wait_until
 
 UNSHARE = ["unshare", "--map-root-user", "--mount"]
 CLOCK_SOURCE = """
@@ -26,24 +28,33 @@ def nodes(binary_directory, tmp_path):
         yield nodes
 
 
-@pytest.mark.parametrize(
-    "namespace",
-    [
-        "db",
-        "other",
-        pytest.param("empty", marks=pytest.mark.xfail(strict=True, reason="no peer has a file")),
-    ],
-)
-def test_node_without_the_mount_writes_nothing_to_its_own_disk(nodes, namespace):
+def start_unmounted_node(nodes):
     if subprocess.run([*UNSHARE, "true"], check=False).returncode != 0:
         pytest.skip("needs user namespaces")
     (local_disk := nodes.directory / "local").mkdir()
-    healthy = nodes.start_node("--allow-writes")
-    if namespace != "empty":
-        nodes.write_table("db.first", {"id": [1]})
     script = f'mount --bind {local_disk} {nodes.directory}/warehouse && exec "$@"'
     unmounted = nodes.start_node("--allow-writes", prefix=[*UNSHARE, "sh", "-c", script, "sh"])
     nodes.wait_for_members()
+    return unmounted, local_disk
+
+
+def test_two_nodes_that_do_not_share_an_empty_lake_write_nothing(nodes):
+    nodes.start_node("--allow-writes")
+    unmounted, local_disk = start_unmounted_node(nodes)
+    with pytest.raises(psycopg.Error, match="does a node lack the mount"):
+        connect_postgres(unmounted).execute("CREATE TABLE db.report AS SELECT 1 AS id")
+    wait_until(lambda: not [*local_disk.iterdir(), *(nodes.directory / "warehouse").iterdir()])
+
+
+@pytest.mark.parametrize("namespace", ["db", "other", "empty"])
+def test_node_without_the_mount_writes_nothing_to_its_own_disk(nodes, namespace):
+    healthy = nodes.start_node("--allow-writes")
+    if namespace == "empty":
+        # Without a file, only a third node shows which of two lacks the mount.
+        nodes.start_node("--allow-writes")
+    else:
+        nodes.write_table("db.first", {"id": [1]})
+    unmounted, local_disk = start_unmounted_node(nodes)
     with connect_postgres(unmounted) as connection:
         connection.execute(f"CREATE TABLE {namespace}.report AS SELECT 1 AS id")
         connection.execute(f"INSERT INTO {namespace}.report VALUES (2)")

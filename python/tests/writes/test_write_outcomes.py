@@ -306,6 +306,22 @@ def test_trino_client_continues_on_a_restored_ledger(binary_directory, stand_in,
         assert fetch_page(new, first_page).get("error", {}).get("sqlState") == "42704"
 
 
+def test_trino_drop_is_not_repeated_on_a_restored_ledger(binary_directory, stand_in, tmp_path):
+    with run_cluster(binary_directory, stand_in, tmp_path) as cluster:
+        old = cluster.start_node()
+        execute(old, "CREATE TABLE db.t (id int)")
+        drop = post_statement(old, "DROP TABLE db.t")
+        ledger = stand_in.root / cluster.ledger_url.removeprefix("s3://")
+        shutil.copytree(ledger, f"{ledger}-copy")
+        assert "error" not in fetch_page(old, drop)
+        execute(old, "CREATE TABLE db.t AS SELECT 1 AS id")
+        os.kill(old["pid"], signal.SIGKILL)
+
+        cluster.ledger_url += "-copy"
+        assert fetch_page(cluster.start_node(), drop).get("error", {}).get("sqlState") == "40003"
+        assert cluster.count_rows("db.t") == 1
+
+
 def test_trino_write_continues_under_another_peer_secret(binary_directory, stand_in, tmp_path):
     with run_cluster(binary_directory, stand_in, tmp_path) as cluster:
         nodes = []

@@ -3,11 +3,9 @@
 
 use serde_json::{Value, json};
 use shoal_core::{Error, Result};
-use shoal_storage::Storage;
 use uuid::Uuid;
 
 use super::StoredObject;
-use crate::iceberg::parse_document;
 
 const DEFAULT_METADATA_LOG_LENGTH: usize = 100;
 const VIEW_HISTORY_LENGTH: usize = 10;
@@ -25,10 +23,6 @@ const ITEM_KINDS: [[&str; 6]; 3] = [
         "default-sort-order-id",
     ],
 ];
-
-pub(crate) fn parse_stored_document(storage: &Storage, url: &str, content: &[u8]) -> Result<Value> {
-    parse_document(url, content, storage.get_max_metadata_bytes())
-}
 
 /// Returns the element of `list` whose field `key` is `id`.
 pub fn find_item<'a>(list: &'a Value, key: &str, id: &Value) -> Option<&'a Value> {
@@ -133,7 +127,7 @@ pub(super) fn add_view_version(
     version: &Value,
 ) -> Value {
     let create_view = || json!({"view-uuid": Uuid::new_v4(), "format-version": 1, "location": location, "properties": {}});
-    let mut view = base.map_or_else(create_view, |it| it.metadata.clone());
+    let mut view = base.map_or_else(create_view, |it| Value::clone(&it.metadata));
     let (mut schema, mut version) = (schema.clone(), version.clone());
     let find_next_id = |list: &Value, key: &str| {
         let ids = list.as_array().into_iter().flatten().filter_map(|it| it[key].as_i64());

@@ -1,11 +1,11 @@
 //! Commits to a warehouse in the Hadoop layout, by a conditional create of the next `vN.metadata.json`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use bytes::Bytes;
 use futures::try_join;
-use object_store::PutMode;
+use object_store::{PutMode, PutPayload};
 use serde_json::Value;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_storage::{Storage, classify_error, is_failed_precondition};
@@ -18,43 +18,49 @@ use super::metadata_cleanup::{delete_old_versions, is_cleanup_enabled};
 use super::pending_renames::PendingRenames;
 use super::version_hint::update_version_hint;
 use super::{
-    CatalogChange, CommitError, CommitResult, Committer, StoredObject, parse_stored_document,
-    refuse_change,
+    CatalogChange, CommitError, CommitResult, Committer, MetadataFiles, StoredObject, refuse_change,
 };
 use crate::ObjectKind;
 use crate::hadoop::{MetadataDirectory, parse_foreign_version, report_deletion};
 
 const CATALOG_NAME: &str = "a warehouse in the Hadoop layout";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// A request gets one more second for each such size.
+const MIN_BYTES_PER_SECOND: usize = 1 << 20;
 
 pub(crate) struct HadoopCommitter {
     /// Has no trailing slash.
     url: String,
     storage: Storage,
+    files: MetadataFiles,
     /// Set once the store has refused a second conditional create of one object.
     is_store_verified: OnceCell<()>,
     pending_renames: PendingRenames,
 }
 
 impl HadoopCommitter {
-    pub(crate) fn new(url: String, storage: Storage) -> Self {
+    pub(crate) fn new(url: String, files: MetadataFiles) -> Self {
         Self {
             url,
-            storage,
+            storage: files.storage.clone(),
+            files,
             is_store_verified: OnceCell::new(),
             pending_renames: PendingRenames::default(),
         }
     }
 
     /// The outer error is a timeout.
-    async fn create_object(&self, url: &str, content: Bytes) -> Result<object_store::Result<()>> {
+    async fn create_object(
+        &self,
+        url: &str,
+        content: PutPayload,
+    ) -> Result<object_store::Result<()>> {
         let (store, path) = self.storage.resolve(url)?;
-        let create = store.put_opts(&path, content.into(), PutMode::Create.into());
-        let reply = timeout(REQUEST_TIMEOUT, create).await.map_err(|_| {
-            Error::new(
-                ErrorKind::Unavailable,
-                format!("{url}: no response within {REQUEST_TIMEOUT:?}"),
-            )
+        let limit = REQUEST_TIMEOUT
+            + Duration::from_secs((content.content_length() / MIN_BYTES_PER_SECOND) as u64);
+        let create = store.put_opts(&path, content, PutMode::Create.into());
+        let reply = timeout(limit, create).await.map_err(|_| {
+            Error::new(ErrorKind::Unavailable, format!("{url}: no response within {limit:?}"))
         })?;
         Ok(reply.map(drop))
     }
@@ -129,15 +135,23 @@ impl Committer for HadoopCommitter {
                 .map(|()| None);
         };
         let metadata_url = format!("{}/{namespace}/{name}/metadata", self.url);
-        self.pending_renames.wait_for_renames(&self.storage, &metadata_url).await?;
-        let (file, content) =
-            directory.read_file(&listed).await?.ok_or_else(|| report_deletion(&listed.url))?;
-        let metadata = parse_stored_document(&self.storage, &file.url, &content)?;
-        if self.is_published_copy(&metadata, &metadata_url).await? {
+        let pending_urls =
+            self.pending_renames.wait_for_renames(&self.storage, &metadata_url).await?;
+        let table = self.files.load_object(ObjectKind::Table, &listed.url, Some(listed.size));
+        let table = table.await?.ok_or_else(|| report_deletion(&listed.url))?;
+        if self.is_published_copy(&table.metadata, &metadata_url).await? {
             return Err(report_foreign_table(namespace, name));
         }
-        let token = serde_json::json!([file.version, file.suffix]);
-        Ok(Some(StoredObject { kind: ObjectKind::Table, metadata, url: file.url, token }))
+        let token = serde_json::json!([listed.version, listed.suffix]);
+        Ok(Some(StoredObject { token, pending_urls, ..table }))
+    }
+
+    async fn read_snapshot(&self, _: &str, table: &StoredObject, id: i64) -> Result<Value> {
+        self.files.read_snapshot(table, id).await
+    }
+
+    async fn abort_pending_commits(&self, _: &str, table: &StoredObject) -> Result<()> {
+        self.pending_renames.abort_renames(&self.storage, &table.pending_urls).await
     }
 
     /// A namespace is a prefix, which exists as soon as it has a table.
@@ -171,8 +185,8 @@ impl Committer for HadoopCommitter {
         let listed = directory.list_latest_files().await?.current;
         let Some(listed) = listed.filter(|it| it.version > 1) else { return Ok(false) };
         let read_document = async |url: &str| {
-            let content = self.storage.read_optional(url).await?;
-            content.map(|it| parse_stored_document(&self.storage, url, &it)).transpose()
+            let table = self.files.load_object(ObjectKind::Table, url, Some(listed.size)).await?;
+            Result::<_>::Ok(table.map(|it| it.metadata))
         };
         let base_url = format!("{url}/metadata/v{}.metadata.json", listed.version - 1);
         let (current, base) = try_join!(read_document(&listed.url), read_document(&base_url))?;
@@ -196,7 +210,13 @@ impl Committer for HadoopCommitter {
         Ok(is_stray)
     }
 
-    async fn announce_commit(&self, namespace: &str, name: &str, metadata: &Value) -> Result<()> {
+    async fn announce_commit(
+        &self,
+        namespace: &str,
+        name: &str,
+        _: u64,
+        metadata: &Value,
+    ) -> Result<()> {
         update_version_hint(&self.storage, format!("{}/{namespace}/{name}", self.url)).await?;
         if is_cleanup_enabled(metadata) {
             let directory_url = format!("{}/{namespace}/{name}/metadata", self.url);
@@ -212,9 +232,9 @@ impl Committer for HadoopCommitter {
         name: &str,
         change: CatalogChange<'_>,
     ) -> CommitResult {
-        let (version, metadata) = match change {
+        let (version, base, metadata) = match change {
             CatalogChange::CreateTable { staged, updates } => {
-                (1, apply_updates(staged, None, &updates)?)
+                (1, None, apply_updates(staged, None, &updates)?)
             }
             // Another writer's next version would have another name, so both could succeed.
             CatalogChange::UpdateTable { base, .. } if base.token[1] != ".metadata.json" => {
@@ -222,6 +242,7 @@ impl Committer for HadoopCommitter {
             }
             CatalogChange::UpdateTable { base, updates } => (
                 base.token[0].as_u64().unwrap_or_default() + 1,
+                Some(base),
                 apply_updates(&base.metadata, Some(&base.url), &updates)?,
             ),
             CatalogChange::PutView { .. } => {
@@ -232,11 +253,8 @@ impl Committer for HadoopCommitter {
         let directory = format!("{}/{namespace}/{name}/metadata", self.url);
         self.is_store_verified.get_or_try_init(|| self.verify_store(&directory)).await?;
         let url = format!("{directory}/v{version}.metadata.json");
-        match self
-            .create_object(&url, metadata.to_string().into())
-            .await
-            .map_err(CommitError::Uncertain)?
-        {
+        let (content, _reservation) = self.files.encode_file(base, &Arc::new(metadata)).await?;
+        match self.create_object(&url, content).await.map_err(CommitError::Uncertain)? {
             Ok(()) => {}
             Err(error) if is_failed_precondition(&error) => {
                 return Err(CommitError::create_conflict());

@@ -8,7 +8,7 @@ use shoal_core::Result;
 use shoal_storage::Storage;
 use tokio::time::timeout;
 
-use super::{StoredObject, parse_stored_document};
+use super::{MetadataFiles, StoredObject};
 use crate::hadoop::parse_file_name;
 
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -20,10 +20,11 @@ pub(super) fn is_cleanup_enabled(metadata: &Value) -> bool {
 
 /// Deletes the files that have left the log of the table that `load_table` reads after a commit to `base`.
 pub(super) async fn delete_old_metadata(
-    storage: &Storage,
+    files: &MetadataFiles,
     base: &StoredObject,
     load_table: impl Future<Output = Result<Option<StoredObject>>>,
 ) {
+    let storage = &files.storage;
     run_cleanup(async {
         let table = load_table.await?.filter(|it| is_cleanup_enabled(&it.metadata));
         let Some(table) = table.filter(|it| it.get_uuid() == base.get_uuid()) else {
@@ -31,12 +32,10 @@ pub(super) async fn delete_old_metadata(
         };
         // The log of the oldest retained file lets this commit delete what earlier ones have missed.
         if let Some(url) = list_logged_urls(&table.metadata).next()
-            && let Some(content) = storage.read_optional(url).await?
+            && let Some(oldest) = files.load_object(table.kind, url, None).await?
+            && oldest.get_uuid() == table.get_uuid()
         {
-            let oldest = parse_stored_document(storage, url, &content)?;
-            if oldest["table-uuid"] == table.metadata["table-uuid"] {
-                delete_unlogged_files(storage, &table, &oldest).await?;
-            }
+            delete_unlogged_files(storage, &table, &oldest.metadata).await?;
         }
         // After concurrent commits, that log may not reach back to the files that this one has displaced.
         delete_unlogged_files(storage, &table, &base.metadata).await

@@ -3,19 +3,25 @@
 
 mod documents;
 mod hadoop;
+mod history;
 mod metadata_cleanup;
+mod metadata_files;
 mod pending_renames;
 mod pointers;
 mod router;
 mod version_hint;
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use serde_json::Value;
-use shoal_core::{Error, ErrorKind, Result};
+use shoal_core::{Error, ErrorKind, Result, SnapshotEntry};
 
-pub(crate) use self::documents::{find_current_schema, parse_stored_document};
+pub(crate) use self::documents::find_current_schema;
 pub use self::documents::{find_equal_item, find_item, is_shadowed_partition_field};
 pub(crate) use self::hadoop::HadoopCommitter;
+use self::metadata_files::History;
+pub(crate) use self::metadata_files::MetadataFiles;
 pub(crate) use self::pointers::{Pointer, PointerCommitter, PointerStore};
 pub(crate) use self::router::{CommitRouter, report_missing_catalog};
 use crate::ObjectKind;
@@ -25,14 +31,31 @@ use crate::ObjectKind;
 pub struct StoredObject {
     /// Whether it is a table or a view.
     pub kind: ObjectKind,
-    /// Its metadata file.
-    pub metadata: Value,
+    /// Its metadata file. Of the history, that has only the current snapshot.
+    pub metadata: Arc<Value>,
+    history: Arc<History>,
+    /// The temporary files of other writers' commits that may still overwrite this version.
+    pub pending_urls: Vec<String>,
     pub(crate) url: String,
     /// What the catalog needs in order to replace exactly this version.
     pub(crate) token: Value,
 }
 
 impl StoredObject {
+    fn new(kind: ObjectKind, metadata: Arc<Value>, url: String) -> Self {
+        let (history, pending_urls, token) = Default::default();
+        Self { kind, metadata, history, pending_urls, url, token }
+    }
+
+    /// Returns all snapshots of a table.
+    pub fn list_snapshots(&self) -> &[SnapshotEntry] {
+        &self.history.snapshots
+    }
+
+    pub(crate) fn get_size_bytes(&self) -> u64 {
+        self.history.size_bytes
+    }
+
     /// Returns what tells it from another object of the same name.
     pub fn get_uuid(&self) -> &str {
         let key = if self.kind == ObjectKind::View { "view-uuid" } else { "table-uuid" };
@@ -109,6 +132,36 @@ pub trait Committer: Send + Sync {
     /// Returns a version that was current at some moment during this call.
     async fn load_object(&self, namespace: &str, name: &str) -> Result<Option<StoredObject>>;
 
+    /// Like [`Self::load_object`], but may skip an object whose metadata file is not below `location`.
+    async fn load_object_below(
+        &self,
+        namespace: &str,
+        name: &str,
+        _location: &str,
+    ) -> Result<Option<StoredObject>> {
+        self.load_object(namespace, name).await
+    }
+
+    /// Returns whether the lake shows that a refused creation of `staged` has not applied before. `holder`
+    /// has its name.
+    async fn excludes_creation(
+        &self,
+        _namespace: &str,
+        _staged: &Value,
+        _holder: &StoredObject,
+    ) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// Returns the snapshot `id` of `table`, which is in `namespace`.
+    async fn read_snapshot(&self, namespace: &str, table: &StoredObject, id: i64) -> Result<Value>;
+
+    /// Makes the commits of [`StoredObject::pending_urls`] fail, unless they have applied. `table` must then be
+    /// loaded again.
+    async fn abort_pending_commits(&self, _namespace: &str, _table: &StoredObject) -> Result<()> {
+        Ok(())
+    }
+
     /// Returns whether tables can be created in `namespace`.
     async fn has_namespace(&self, namespace: &str) -> Result<bool>;
 
@@ -142,12 +195,13 @@ pub trait Committer: Send + Sync {
         Ok(false)
     }
 
-    /// Tells other readers of a commit that is known to have applied. `metadata` is the table's since
+    /// Tells other engines of the write `snapshot_id`, which is known to have applied. `metadata` is the table's since
     /// then, or NULL for a new table.
     async fn announce_commit(
         &self,
         _namespace: &str,
         _name: &str,
+        _snapshot_id: u64,
         _metadata: &Value,
     ) -> Result<()> {
         Ok(())

@@ -3,7 +3,8 @@
 //! Iceberg's `HadoopTables` writes `<uuid>.metadata.json`, checks that `vN.metadata.json` is absent, and
 //! renames. On a local disk and on S3 the rename overwrites a version that was created after the check.
 //! The temporary file exists from before the check until after the rename. So the content of a version
-//! is final once the temporary files that were listed after its creation are gone.
+//! is final once the temporary files that were listed after its creation are gone. A rename fails once
+//! its temporary file has been deleted, and its writer then repeats the commit.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -14,7 +15,7 @@ use shoal_core::Result;
 use shoal_storage::{ListRange, Storage};
 use uuid::Uuid;
 
-/// A temporary file that stays for longer belongs to a commit that has failed.
+/// A temporary file that stays for longer is deleted.
 const RENAME_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A directory with more keys is listed by their first digit, concurrently.
@@ -25,12 +26,12 @@ const MAX_SINGLE_LISTING_KEYS: usize = 900;
 pub(super) struct PendingRenames(Mutex<HashMap<String, Instant>>);
 
 impl PendingRenames {
-    /// Returns once no rename can overwrite a version that `directory_url` had before this call.
+    /// Returns the temporary files that can still overwrite a version that `directory_url` had before this call.
     pub(super) async fn wait_for_renames(
         &self,
         storage: &Storage,
         directory_url: &str,
-    ) -> Result<()> {
+    ) -> Result<Vec<String>> {
         let names = list_names(storage, directory_url).await?;
         let wait_for_file = |name: &String| {
             let url = format!("{directory_url}/{name}");
@@ -39,16 +40,27 @@ impl PendingRenames {
                 while listed_at.elapsed() < RENAME_TIMEOUT {
                     if storage.head_optional(&url).await?.is_none() {
                         self.0.lock().remove(&url);
-                        break;
+                        return Ok(None);
                     }
                     tokio::time::sleep(POLL_INTERVAL.max(listed_at.elapsed() / 4)).await;
                 }
-                Ok(())
+                Result::<_>::Ok(Some(url))
             }
         };
         let waits =
             Vec::from_iter(names.iter().filter(|it| is_temporary_name(it)).map(wait_for_file));
-        try_join_all(waits).await.map(drop)
+        Ok(try_join_all(waits).await?.into_iter().flatten().collect())
+    }
+
+    /// Deletes the temporary files `urls`.
+    pub(super) async fn abort_renames(&self, storage: &Storage, urls: &[String]) -> Result<()> {
+        try_join_all(urls.iter().map(|url| storage.delete_object(url))).await?;
+        self.0.lock().retain(|url, _| !urls.contains(url));
+        // An object store renames by a copy, which may have begun.
+        if urls.iter().any(|url| storage.find_local_path(url).is_none()) {
+            tokio::time::sleep(RENAME_TIMEOUT).await;
+        }
+        Ok(())
     }
 }
 

@@ -5,13 +5,12 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use serde_json::Value;
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_storage::Storage;
 use uuid::Uuid;
 
 use super::documents::{add_view_version, apply_updates};
 use super::metadata_cleanup::{delete_old_metadata, is_cleanup_enabled, list_logged_urls};
 use super::{
-    CatalogChange, CommitError, CommitResult, Committer, StoredObject, parse_stored_document,
+    CatalogChange, CommitError, CommitResult, Committer, MetadataFiles, StoredObject,
     report_missing_namespace,
 };
 use crate::ObjectKind;
@@ -41,6 +40,11 @@ pub(crate) trait PointerStore: Send + Sync {
         true
     }
 
+    /// Releases the locks that a lost node took for the write `snapshot_id`, which has applied.
+    async fn release_locks(&self, _namespace: &str, _name: &str, _snapshot_id: u64) -> Result<()> {
+        Ok(())
+    }
+
     /// Replaces `base`, or creates the name if that is `None`.
     async fn swap_pointer(
         &self,
@@ -61,7 +65,7 @@ pub(crate) trait PointerStore: Send + Sync {
 
 pub(crate) struct PointerCommitter {
     pub store: Arc<dyn PointerStore>,
-    pub storage: Storage,
+    pub files: MetadataFiles,
 }
 
 impl PointerCommitter {
@@ -78,7 +82,7 @@ impl PointerCommitter {
                 );
                 Error::new(ErrorKind::InvalidParameter, message)
             })?;
-        self.storage.check_mount(&directory).await?;
+        self.files.storage.check_mount(&directory).await?;
         let name = name.replace(|it: char| !it.is_ascii_alphanumeric(), "_");
         Ok(format!("{}/{name:.100}-{}", directory.trim_end_matches('/'), Uuid::new_v4().simple()))
     }
@@ -93,16 +97,29 @@ fn find_successor<'a>(current: &'a StoredObject, url: &str) -> Option<&'a str> {
 #[async_trait]
 impl Committer for PointerCommitter {
     async fn load_object(&self, namespace: &str, name: &str) -> Result<Option<StoredObject>> {
-        let Some(Pointer { kind, url, token }) = self.store.find_pointer(namespace, name).await?
+        self.load_object_below(namespace, name, "").await
+    }
+
+    async fn load_object_below(
+        &self,
+        namespace: &str,
+        name: &str,
+        location: &str,
+    ) -> Result<Option<StoredObject>> {
+        let pointer = self.store.find_pointer(namespace, name).await?;
+        let Some(Pointer { kind, url, token }) = pointer.filter(|it| it.url.starts_with(location))
         else {
             return Ok(None);
         };
-        let content = self.storage.read(&url).await;
-        if content.as_ref().is_err_and(|it| it.kind == ErrorKind::MissingFile) {
-            self.storage.check_mount(&url).await?;
-        }
-        let metadata = parse_stored_document(&self.storage, &url, &content?)?;
-        Ok(Some(StoredObject { kind, metadata, url, token }))
+        let Some(object) = self.files.load_object(kind, &url, None).await? else {
+            self.files.storage.check_mount(&url).await?;
+            return Err(Error::new(ErrorKind::MissingFile, format!("{url} does not exist")));
+        };
+        Ok(Some(StoredObject { token, ..object }))
+    }
+
+    async fn read_snapshot(&self, _: &str, table: &StoredObject, id: i64) -> Result<Value> {
+        self.files.read_snapshot(table, id).await
     }
 
     async fn has_namespace(&self, namespace: &str) -> Result<bool> {
@@ -111,6 +128,16 @@ impl Committer for PointerCommitter {
 
     fn drops_unconditionally(&self, _: &str) -> bool {
         self.store.drops_unconditionally()
+    }
+
+    async fn announce_commit(
+        &self,
+        namespace: &str,
+        name: &str,
+        snapshot_id: u64,
+        _: &Value,
+    ) -> Result<()> {
+        self.store.release_locks(namespace, name, snapshot_id).await
     }
 
     async fn stage_table(&self, namespace: &str, name: &str, mut draft: Value) -> Result<Value> {
@@ -150,8 +177,10 @@ impl Committer for PointerCommitter {
             crate::get_metadata_directory(&metadata),
             Uuid::new_v4()
         );
-        self.storage.write_object(&url, metadata.to_string().into()).await?;
-        let next = StoredObject { kind, metadata, url, token: Value::Null };
+        let next = StoredObject::new(kind, metadata.into(), url);
+        let (content, reservation) = self.files.encode_file(base, &next.metadata).await?;
+        self.files.storage.write_chunks(&next.url, content).await?;
+        drop(reservation);
         let outcome = self.store.swap_pointer(namespace, name, base, &next).await;
         let is_unused = match (&outcome, base) {
             (Err(CommitError::NotSent(_)), _) => true,
@@ -164,12 +193,12 @@ impl Committer for PointerCommitter {
             _ => false,
         };
         if is_unused {
-            _ = self.storage.delete_object(&next.url).await;
+            _ = self.files.storage.delete_object(&next.url).await;
         } else if let Some(base) = base
             && outcome.is_ok()
             && is_cleanup_enabled(&next.metadata)
         {
-            delete_old_metadata(&self.storage, base, self.load_object(namespace, name)).await;
+            delete_old_metadata(&self.files, base, self.load_object(namespace, name)).await;
         }
         outcome
     }

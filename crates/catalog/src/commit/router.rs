@@ -27,6 +27,36 @@ impl Committer for CommitRouter {
         committer.load_object(namespace, name).await
     }
 
+    async fn load_object_below(
+        &self,
+        namespace: &str,
+        name: &str,
+        location: &str,
+    ) -> Result<Option<StoredObject>> {
+        let (committer, namespace) = self.route_namespace(namespace)?;
+        committer.load_object_below(namespace, name, location).await
+    }
+
+    async fn excludes_creation(
+        &self,
+        namespace: &str,
+        staged: &Value,
+        holder: &StoredObject,
+    ) -> Result<bool> {
+        let (committer, namespace) = self.route_namespace(namespace)?;
+        committer.excludes_creation(namespace, staged, holder).await
+    }
+
+    async fn read_snapshot(&self, namespace: &str, table: &StoredObject, id: i64) -> Result<Value> {
+        let (committer, namespace) = self.route_namespace(namespace)?;
+        committer.read_snapshot(namespace, table, id).await
+    }
+
+    async fn abort_pending_commits(&self, namespace: &str, table: &StoredObject) -> Result<()> {
+        let (committer, namespace) = self.route_namespace(namespace)?;
+        committer.abort_pending_commits(namespace, table).await
+    }
+
     async fn has_namespace(&self, namespace: &str) -> Result<bool> {
         let (committer, namespace) = self.route_namespace(namespace)?;
         committer.has_namespace(namespace).await
@@ -61,9 +91,15 @@ impl Committer for CommitRouter {
         committer.revoke_stray_commit(namespace, name, snapshot_id).await
     }
 
-    async fn announce_commit(&self, namespace: &str, name: &str, metadata: &Value) -> Result<()> {
+    async fn announce_commit(
+        &self,
+        namespace: &str,
+        name: &str,
+        snapshot_id: u64,
+        metadata: &Value,
+    ) -> Result<()> {
         let (committer, namespace) = self.route_namespace(namespace)?;
-        committer.announce_commit(namespace, name, metadata).await
+        committer.announce_commit(namespace, name, snapshot_id, metadata).await
     }
 
     async fn apply_change(

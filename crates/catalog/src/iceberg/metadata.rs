@@ -403,18 +403,26 @@ pub(crate) fn parse_document<T: DeserializeOwned>(
     bytes: &[u8],
     max_bytes: u64,
 ) -> Result<T> {
-    let max_bytes = max_bytes.min(MAX_DECOMPRESSED_BYTES);
-    let mut decompressed = Vec::new();
-    let json = if bytes.starts_with(&GZIP_MAGIC) {
-        let mut decoder = MultiGzDecoder::new(bytes).take(max_bytes);
-        decoder.read_to_end(&mut decompressed).map_err(|error| create_corrupt_error(url, error))?;
-        if decoder.limit() == 0 {
-            let message = format!("{url} exceeds {max_bytes} bytes when decompressed");
-            return Err(Error::new(ErrorKind::LimitExceeded, message));
-        }
-        &decompressed
-    } else {
-        bytes
-    };
-    serde_json::from_slice(json).map_err(|error| create_corrupt_error(url, error))
+    let decompressed = decompress_document(url, bytes, max_bytes)?;
+    serde_json::from_slice(decompressed.as_deref().unwrap_or(bytes))
+        .map_err(|error| create_corrupt_error(url, error))
+}
+
+/// Returns `None` if `bytes` are not compressed.
+pub(crate) fn decompress_document(
+    url: &str,
+    bytes: &[u8],
+    max_bytes: u64,
+) -> Result<Option<Vec<u8>>> {
+    if !bytes.starts_with(&GZIP_MAGIC) {
+        return Ok(None);
+    }
+    let (max_bytes, mut decompressed) = (max_bytes.min(MAX_DECOMPRESSED_BYTES), Vec::new());
+    let mut decoder = MultiGzDecoder::new(bytes).take(max_bytes);
+    decoder.read_to_end(&mut decompressed).map_err(|error| create_corrupt_error(url, error))?;
+    if decoder.limit() == 0 {
+        let message = format!("{url} exceeds {max_bytes} bytes when decompressed");
+        return Err(Error::new(ErrorKind::LimitExceeded, message));
+    }
+    Ok(Some(decompressed))
 }

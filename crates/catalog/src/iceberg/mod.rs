@@ -30,7 +30,7 @@ pub(crate) use cache::{ListKey, ManifestCache, find_current_list_key};
 pub use column_rules::select_current_rules;
 pub use container::decompress_avro_blocks;
 pub(crate) use manifest_list::{ManifestFile, ManifestList};
-pub(crate) use metadata::{CurrentState, Snapshot, TableMetadata, parse_document};
+pub(crate) use metadata::{CurrentState, Snapshot, TableMetadata, decompress_document};
 pub(crate) use metadata_tables::MetadataTable;
 pub use metadata_tables::MetadataTableKind;
 pub(crate) use partition::PartitionField;

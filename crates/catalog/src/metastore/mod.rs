@@ -29,6 +29,7 @@ use self::retries::RetryPolicy;
 pub(crate) use self::sql::SqlCatalog;
 pub(crate) use self::thrift::ThriftCatalog;
 use crate::backend::{Backend, ObjectKind, TableState};
+use crate::commit::MetadataFiles;
 use crate::decode_budget::DecodeBudget;
 use crate::delta::DeltaLoader;
 use crate::directory::{DirectoryLoader, LocationLoader};
@@ -52,7 +53,7 @@ pub(crate) trait Metastore: Send + Sync {
     /// Sends a cheap request that needs the same credentials as the others.
     async fn check_access(&self) -> Result<()>;
 
-    fn create_committer(self: Arc<Self>, storage: Storage) -> Arc<dyn Committer>;
+    fn create_committer(self: Arc<Self>, files: MetadataFiles) -> Arc<dyn Committer>;
 
     /// Returns `None` for a service that has only Iceberg tables.
     fn get_partition_store(self: Arc<Self>) -> Option<Arc<dyn PartitionStore>> {
@@ -424,8 +425,8 @@ impl Backend for MetastoreBackend {
         false
     }
 
-    fn create_committer(&self) -> Arc<dyn Committer> {
-        self.metastore.clone().create_committer(self.storage.clone())
+    fn create_committer(&self, files: &MetadataFiles) -> Arc<dyn Committer> {
+        self.metastore.clone().create_committer(files.with_storage(self.storage.clone()))
     }
 
     async fn answer_peer(

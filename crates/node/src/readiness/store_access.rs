@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use shoal_core::{CatalogNames, Error, ErrorKind, Result, split_namespace};
 use shoal_ledger::Ledger;
 use shoal_scheduler::Event;
-use shoal_storage::{FailedRead, PROBE_TIMEOUT, Storage};
+use shoal_storage::{FailedRead, MountCheck, PROBE_TIMEOUT, Storage};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -79,11 +79,13 @@ impl StoreAccessChecker {
     /// Makes [`Storage::check_mount`] compare this node with its peers.
     pub(crate) fn install_mount_verifier(self: &Arc<Self>) {
         let checker = Arc::downgrade(self);
-        self.storage.set_mount_verifier(Box::new(move |url| {
+        self.storage.set_mount_verifier(Box::new(move |check| {
             let checker = checker.upgrade();
             Box::pin(async move {
-                let (Some(checker), read) = (checker, FailedRead { url, table_name: None }) else {
-                    return Ok(());
+                let Some(checker) = checker else { return Ok(()) };
+                let read = match check {
+                    MountCheck::VacantDirectory(url) => FailedRead { url, table_name: None },
+                    MountCheck::ProbeFile(url) => return checker.check_probe_file(url).await,
                 };
                 let Some(error) = checker.find_local_error(&read).await else { return Ok(()) };
                 let message =
@@ -93,6 +95,20 @@ impl StoreAccessChecker {
                 Err(Error::new(ErrorKind::Unavailable, message))
             })
         }));
+    }
+
+    /// Either side may lack the mount, so no node withdraws.
+    async fn check_probe_file(&self, url: String) -> Result<()> {
+        let read = FailedRead { url, table_name: None };
+        let outcomes = self.forwarder.probe_at_peers(&read).await;
+        if outcomes.iter().map(rank_outcome).max() != Some(1) {
+            return Ok(());
+        }
+        let message = format!(
+            "other nodes do not see {}, which this node has written: does a node lack the mount?",
+            read.url
+        );
+        Err(Error::new(ErrorKind::Unavailable, message))
     }
 
     /// Runs for as long as the node does.

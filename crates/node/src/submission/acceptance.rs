@@ -60,12 +60,6 @@ impl NodeService {
         mut key: Option<IdempotencyKey>,
         reservation: Reservation,
     ) -> Result<Acceptance> {
-        if planned.submission.header.write.is_some() {
-            let identity = self.ledger.read_identity().await?;
-            if let Some(write) = &mut Arc::make_mut(&mut planned.submission.header).write {
-                write.ledger_identity = Some(identity);
-            }
-        }
         let progress = match self.submit_planned(&mut planned, key.as_mut(), reservation).await? {
             Acceptance::Durable(it) if *it.get_header() == *planned.submission.header => it,
             // It is another submission's query, or has a shared manifest, which is never late.

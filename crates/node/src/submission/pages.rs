@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use sha2::{Digest, Sha256};
 use shoal_cluster::PeerSecret;
-use shoal_core::{Error, ErrorKind, QueryId, Result};
+use shoal_core::{Error, ErrorKind, NodeId, QueryId, Result};
 use shoal_ledger::SavedResult;
 use shoal_server::{PageOutcome, PollingService, TokenKeys};
 use tokio::sync::OnceCell;
@@ -35,6 +35,14 @@ impl TokenKey {
 impl PollingService for NodeService {
     fn allocate_query_id(&self) -> (QueryId, Duration) {
         (self.create_query_id(), self.result_retention)
+    }
+
+    fn get_node_id(&self) -> NodeId {
+        self.node_id
+    }
+
+    fn has_seen_node(&self, node_id: NodeId) -> bool {
+        self.ledger.is_member(node_id) || self.ledger.has_seen_member(node_id)
     }
 
     fn get_cluster_time(&self) -> Duration {

@@ -367,12 +367,20 @@ impl NodeService {
         let is_keyed = key.is_some() || is_forwarded || request.is_catalog_write();
         let retention = self.choose_retention(query_id, is_forwarded);
         // A transaction keeps the objects that its queries pin.
-        let planned = if is_keyed || session.get_pinned_objects().is_some() {
+        let mut planned = if is_keyed || session.get_pinned_objects().is_some() {
             self.plan_submission(request, query_id, is_keyed, retention, None, Instant::now())
                 .await?
         } else {
             self.plan_during_check(request, query_id).await?
         };
+        // A peer may store this header.
+        if planned.submission.header.write.is_some() {
+            let identity =
+                self.store_access.observe_ledger(self.ledger.read_identity().await).await?;
+            if let Some(write) = &mut Arc::make_mut(&mut planned.submission.header).write {
+                write.ledger_identity = Some(identity);
+            }
+        }
         Ok(Preparation::Planned(Box::new(planned), key, reservation))
     }
 

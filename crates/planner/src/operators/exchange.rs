@@ -37,7 +37,7 @@ pub enum RowSource {
 
 impl RowSource {
     /// Returns a leaf that produces `rows`. It may be executed only once.
-    pub(super) fn create_single_use_leaf(rows: BatchStream, schema: SchemaRef) -> PlanRef {
+    pub fn create_single_use_leaf(rows: BatchStream, schema: SchemaRef) -> PlanRef {
         let rows = Mutex::new(Some(rows));
         let take_rows = move || {
             rows.lock().ok().and_then(|mut it| it.take()).expect("the leaf is executed only once")

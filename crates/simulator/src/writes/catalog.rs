@@ -15,9 +15,10 @@ use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use shoal_commit::{
-    Change, CommitEnvironment, FAILURE_MARKER_NAME, Reply, WritePlan, find_next_sequence_number,
+    Change, Cleanup, CommitEnvironment, FAILURE_MARKER_NAME, Reply, WritePlan,
+    find_next_sequence_number,
 };
-use shoal_core::{Error, ErrorKind, Result};
+use shoal_core::{Error, ErrorKind, Result, SnapshotEntry};
 use shoal_ledger::{
     Ledger, Outcome, QueryHeader, RecordStore, SavedResult, StoreTime, WriteResolver, WrittenTable,
 };
@@ -37,6 +38,9 @@ pub(super) struct Version {
     pub(super) number: u32,
     /// As Iceberg's, or null for a free name.
     pub(super) metadata: Value,
+    /// Those of `metadata`, once the version is decoded.
+    #[serde(skip)]
+    snapshots: Vec<SnapshotEntry>,
     /// The write whose request created this version, if it is Shoal's.
     pub(super) author: Option<String>,
     /// The files that it added.
@@ -55,7 +59,15 @@ pub(super) struct DataFile {
 
 impl Version {
     pub(super) fn decode(bytes: &[u8]) -> Self {
-        serde_json::from_slice(bytes).expect("a version is JSON")
+        let version: Self = serde_json::from_slice(bytes).expect("a version is JSON");
+        let snapshots = version.metadata["snapshots"].as_array().into_iter().flatten();
+        let snapshots = snapshots.map(|it| SnapshotEntry {
+            id: it["snapshot-id"].as_i64().expect("a snapshot has an ID"),
+            parent_id: it["parent-snapshot-id"].as_i64(),
+            sequence_number: it["sequence-number"].as_i64(),
+            ..SnapshotEntry::default()
+        });
+        Self { snapshots: snapshots.collect(), ..version }
     }
 
     pub(super) fn find_uuid(&self) -> Option<&str> {
@@ -159,6 +171,10 @@ impl CommitEnvironment for CatalogClient {
         (version.find_uuid().unwrap_or_default(), &version.metadata)
     }
 
+    fn list_snapshots(version: &Version) -> &[SnapshotEntry] {
+        &version.snapshots
+    }
+
     fn get_file_url(file: &DataFile) -> &str {
         &file.url
     }
@@ -211,7 +227,15 @@ impl CommitEnvironment for CatalogClient {
         self.write_file(&manifest_url).await?;
         let is_repeated = matches!(plan.change, Change::UpdateTable { .. })
             && self.random.lock().random_bool(REPETITION_PROBABILITY);
-        Ok(Version { number: number + 1, metadata, author, files, manifest_url, is_repeated })
+        Ok(Version {
+            number: number + 1,
+            metadata,
+            author,
+            files,
+            manifest_url,
+            is_repeated,
+            ..Version::default()
+        })
     }
 
     async fn send_request(&self, plan: &WritePlan, version: &Version) -> Reply {
@@ -231,12 +255,17 @@ impl CommitEnvironment for CatalogClient {
         Ok(entries.iter().filter_map(|it| it.key.rsplit('/').next().map(String::from)).collect())
     }
 
-    async fn has_manifests(&self, table: &WrittenTable, _since: StoreTime) -> Result<bool> {
+    async fn has_manifests(
+        &self,
+        table: &WrittenTable,
+        _plan_id: u64,
+        _since: StoreTime,
+    ) -> Result<bool> {
         Ok(self.load_version(&table.name).await?.find_uuid() == Some(&table.uuid))
     }
 
-    async fn has_manifest_list(&self, table: &WrittenTable, _snapshot_id: u64) -> Result<bool> {
-        self.has_manifests(table, StoreTime::default()).await
+    async fn has_manifest_list(&self, table: &WrittenTable, snapshot_id: u64) -> Result<bool> {
+        self.has_manifests(table, snapshot_id, StoreTime::default()).await
     }
 
     async fn list_added_files(
@@ -256,11 +285,15 @@ impl CommitEnvironment for CatalogClient {
         self.write_file(&format!("{directory_url}/{FAILURE_MARKER_NAME}")).await
     }
 
+    async fn run_cleanup(&self, cleanup: Cleanup) {
+        _ = cleanup.delete_files(self).await;
+    }
+
     async fn delete_files(
         &self,
         _table: &WrittenTable,
         directory_url: &str,
-        names: &[String],
+        names: Vec<String>,
     ) -> Result<()> {
         let keys = Vec::from_iter(names.iter().map(|name| format!("{directory_url}/{name}")));
         self.apply_timeout(self.store.delete(&keys)).await

@@ -145,8 +145,16 @@ impl World {
         };
         let (command, namespace, name) =
             (header.query_id.to_string(), String::new(), name.to_owned());
-        let plan =
-            WritePlan { id, command, namespace, name, change, layout: Some(layout), key: None };
+        let plan = WritePlan {
+            id,
+            command,
+            namespace,
+            name,
+            change,
+            layout: Some(layout),
+            key: None,
+            staged_files: None,
+        };
         let writes = self.writes.as_mut().expect("the query is a write");
         writes.copied_plans.extend(is_copied.then_some(id));
         writes.plans.insert(id, plan);

@@ -18,6 +18,7 @@ use shoal_storage::Storage;
 use super::http::{Response, collect_pages, create_client, send_request};
 use super::signing::RequestSigner;
 use super::{Lookup, Metastore, PreviousLookup, RetryPolicy, create_service_error};
+use crate::commit::MetadataFiles;
 use crate::commit::{Committer, PointerCommitter};
 use crate::hive::{PartitionStore, TableDefinition};
 use crate::options::{create_option_error, create_url_error};
@@ -167,8 +168,8 @@ impl Metastore for GlueCatalog {
         self.call_action::<Value>("GetDatabases", json!({"MaxResults": 1})).await.map(drop)
     }
 
-    fn create_committer(self: Arc<Self>, storage: Storage) -> Arc<dyn Committer> {
-        Arc::new(PointerCommitter { store: self, storage })
+    fn create_committer(self: Arc<Self>, files: MetadataFiles) -> Arc<dyn Committer> {
+        Arc::new(PointerCommitter { store: self, files })
     }
 
     fn get_partition_store(self: Arc<Self>) -> Option<Arc<dyn PartitionStore>> {

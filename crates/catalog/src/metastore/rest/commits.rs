@@ -1,31 +1,90 @@
 //! The requests that change a REST catalog.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use reqwest::Method;
+use serde::Deserialize;
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use shoal_core::{ErrorKind, Result};
 
 use super::{RestCatalog, encode_namespace};
-use crate::ObjectKind;
-use crate::commit::{CatalogChange, CommitError, CommitResult, Committer, StoredObject, find_item};
+use crate::commit::{
+    CatalogChange, CommitError, CommitResult, Committer, MetadataFiles, StoredObject, find_item,
+};
 use crate::metastore::{Lookup, Metastore, PreviousLookup, create_service_error};
+use crate::{ObjectKind, get_metadata_directory};
+
+/// A server's reply exceeds the previous metadata and the updates by at most this.
+const MAX_REPLY_OVERHEAD_BYTES: u64 = 64 << 10;
+
+/// With more metadata files in its directory, a creation is searched for in the catalog instead.
+const MAX_COMPARED_FILE_COUNT: usize = 16;
+
+pub(super) struct RestCommitter {
+    pub catalog: Arc<RestCatalog>,
+    pub files: MetadataFiles,
+}
+
+#[derive(Deserialize)]
+struct CommitReply<'a> {
+    #[serde(borrow)]
+    metadata: &'a RawValue,
+}
 
 #[async_trait]
-impl Committer for RestCatalog {
+impl Committer for RestCommitter {
     async fn load_object(&self, namespace: &str, name: &str) -> Result<Option<StoredObject>> {
-        let Lookup::Content { kind, url, json, .. } =
-            self.look_up_object(namespace, name, PreviousLookup::default()).await?
+        let Lookup::Content { kind, url, json, permit: _permit, .. } =
+            self.catalog.look_up_object(namespace, name, PreviousLookup::default()).await?
         else {
             return Ok(None);
         };
-        let metadata = serde_json::from_slice(&json)
-            .map_err(|error| create_service_error(ErrorKind::Corrupt, error))?;
-        Ok(Some(StoredObject { kind, metadata, url, token: Value::Null }))
+        self.files.decode_object(kind, url, json, None).await.map(Some)
+    }
+
+    /// A server that keeps the metadata file of `holder` in that table's directory would have written one for `staged`.
+    async fn excludes_creation(
+        &self,
+        _: &str,
+        staged: &Value,
+        holder: &StoredObject,
+    ) -> Result<bool> {
+        let [directory, holder_directory] = [staged, &holder.metadata].map(get_metadata_directory);
+        let objects = self.files.storage.list_children(&directory).await?.objects;
+        let names = objects.iter().filter_map(|it| it.location.filename());
+        let names = Vec::from_iter(names.filter(|it| it.contains(".metadata.json")));
+        if names.len() > MAX_COMPARED_FILE_COUNT
+            || !holder.url.starts_with(&format!("{holder_directory}/"))
+        {
+            return Ok(false);
+        }
+        for name in names {
+            let table = self
+                .files
+                .load_object(ObjectKind::Table, &format!("{directory}/{name}"), None)
+                .await?;
+            if table.is_none_or(|it| it.get_uuid() == staged["table-uuid"]) {
+                return Ok(false);
+            }
+        }
+        // A node without access to the lake may find each directory empty.
+        Ok(self.files.storage.head_optional(&holder.url).await?.is_some())
+    }
+
+    async fn read_snapshot(&self, _: &str, table: &StoredObject, id: i64) -> Result<Value> {
+        self.files.read_snapshot(table, id).await
     }
 
     async fn has_namespace(&self, namespace: &str) -> Result<bool> {
         let path = ["namespaces", &encode_namespace(namespace)];
-        Ok(self.client.get_resource(&self.client.default_policy, &path, &[], None).await?.is_some())
+        Ok(self
+            .catalog
+            .client
+            .get_resource(&self.catalog.client.default_policy, &path, &[], None)
+            .await?
+            .is_some())
     }
 
     fn replaces_metadata_file(&self, _: &str) -> bool {
@@ -44,10 +103,10 @@ impl Committer for RestCatalog {
         });
         let path = ["namespaces", &encode_namespace(namespace), "tables"];
         let send = || async {
-            let reply = self.client.send_change(Method::POST, &path, Some(&body)).await;
+            let reply = self.catalog.client.send_change(Method::POST, &path, Some(&body)).await;
             reply.map_err(CommitError::into_error)
         };
-        let response = self.client.default_policy.send_with_retries(send).await?;
+        let response = self.catalog.client.default_policy.send_with_retries(send).await?;
         Ok(response.parse_body::<Value>()?["metadata"].take())
     }
 
@@ -60,7 +119,12 @@ impl Committer for RestCatalog {
         let encoded = encode_namespace(namespace);
         let format_path = |kind| vec!["namespaces", &encoded, get_collection(kind), name];
         let identify = |namespace: &str, name| json!({"namespace": Vec::from_iter(namespace.split('.')), "name": name});
-        let is_update = matches!(change, CatalogChange::UpdateTable { .. });
+        let (mut is_update, mut _reply_reservation) = (false, None);
+        if let CatalogChange::UpdateTable { base, updates } = &change {
+            let added_bytes = json!(updates).to_string().len() as u64 + MAX_REPLY_OVERHEAD_BYTES;
+            self.files.check_size(base, base.get_size_bytes() + added_bytes)?;
+            (is_update, _reply_reservation) = (true, self.files.reserve_text(base).await);
+        }
         let (path, body) = match change {
             CatalogChange::CreateTable { staged, updates } => {
                 let updates = [list_creation_updates(staged), updates].concat();
@@ -104,9 +168,13 @@ impl Committer for RestCatalog {
             CatalogChange::DropNamespace => (vec!["namespaces", &encoded], None),
         };
         let method = if body.is_some() { Method::POST } else { Method::DELETE };
-        let response = self.client.send_change(method, &path, body.as_ref()).await?;
+        let response = self.catalog.client.send_change(method, &path, body.as_ref()).await?;
         // The reply to a commit has the new metadata, which that of a faulty proxy lacks.
-        if is_update && !response.parse_body::<Value>().is_ok_and(|it| it["metadata"].is_object()) {
+        if is_update
+            && !response
+                .parse_body()
+                .is_ok_and(|it: CommitReply| it.metadata.get().starts_with('{'))
+        {
             let cause = "the reply to a commit has no metadata";
             return Err(CommitError::Uncertain(create_service_error(
                 ErrorKind::Unavailable,

@@ -25,11 +25,13 @@ use tokio::time::timeout;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use self::client::{RestClient, take_headers};
+use self::commits::RestCommitter;
 pub(crate) use self::credentials::format_table_identity;
 use self::credentials::{DelegatedTable, merge_catalog_properties, parse_credentials};
 use self::restrictions::{PLANNING_MODE_KEY, Restrictions};
 use super::http::{Response, collect_pages};
 use super::{Lookup, Metastore, PreviousLookup, RetryPolicy, create_service_error};
+use crate::commit::MetadataFiles;
 use crate::options::create_option_error;
 use crate::{CatalogOptions, Committer, ObjectKind, run_decoder};
 
@@ -278,8 +280,8 @@ impl Metastore for RestCatalog {
         self.client.load_config().await.map(drop)
     }
 
-    fn create_committer(self: Arc<Self>, _: Storage) -> Arc<dyn Committer> {
-        self
+    fn create_committer(self: Arc<Self>, files: MetadataFiles) -> Arc<dyn Committer> {
+        Arc::new(RestCommitter { catalog: self, files })
     }
 
     async fn look_up_object(

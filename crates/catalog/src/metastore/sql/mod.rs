@@ -9,11 +9,11 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use shoal_core::Result;
-use shoal_storage::Storage;
 
 use self::postgres::PostgresDatabase;
 use self::sqlite::SqliteDatabase;
 use super::{Lookup, Metastore, PreviousLookup, RetryPolicy};
+use crate::commit::MetadataFiles;
 use crate::commit::{Committer, PointerCommitter};
 use crate::options::create_option_error;
 use crate::{CatalogOptions, ObjectKind};
@@ -81,8 +81,8 @@ impl Metastore for SqlCatalog {
         self.select_rows("SELECT * FROM iceberg_tables LIMIT 1", &[]).await.map(drop)
     }
 
-    fn create_committer(self: Arc<Self>, storage: Storage) -> Arc<dyn Committer> {
-        Arc::new(PointerCommitter { store: self, storage })
+    fn create_committer(self: Arc<Self>, files: MetadataFiles) -> Arc<dyn Committer> {
+        Arc::new(PointerCommitter { store: self, files })
     }
 
     async fn look_up_object(

@@ -104,8 +104,9 @@ impl ThriftCatalog {
         let (sender, receiver) = oneshot::channel();
         let definition =
             next.map(|it| (it.url.clone(), encode_columns(it), has_new_schema(base, it)));
+        let snapshot_id = next.and_then(|it| it.metadata["current-snapshot-id"].as_u64());
         tokio::spawn(async move {
-            let lock = match catalog.acquire_lock(&namespace, &name).await {
+            let lock = match catalog.acquire_lock(&namespace, &name, snapshot_id).await {
                 Ok(lock) => lock,
                 Err(error) => return drop(sender.send(Err(error.into()))),
             };
@@ -134,11 +135,26 @@ impl ThriftCatalog {
                             alteration.wait_for_new_pointer(table),
                         )
                         .await;
-                        return catalog.release_lock(lock).await;
+                        if !lock.is_inherited {
+                            catalog.release_lock(lock).await;
+                        }
+                        return;
                     }
                 },
             };
-            catalog.release_lock(lock).await;
+            if !lock.is_inherited {
+                catalog.release_lock(lock).await;
+            } else if outcome.is_ok() {
+                // If its holder was only slow and has released it, another writer may have read the base.
+                if !catalog.is_lock_held(&lock).await
+                    && let Ok(lock) = catalog.acquire_lock(&namespace, &name, None).await
+                {
+                    catalog.release_lock(lock).await;
+                }
+                // The node that then sees the commit announces it, which releases the lock.
+                let error = Error::new(ErrorKind::Unavailable, "the commit is not yet confirmed");
+                return drop(sender.send(Err(CommitError::Uncertain(error))));
+            }
             _ = sender.send(outcome);
         });
         receiver
@@ -270,6 +286,10 @@ impl PointerStore for ThriftCatalog {
         );
         let database = database.await?.filter(|it| *it.get_field(1) == namespace.into());
         Ok(database.map(|it| it.get_field(3).to_text()))
+    }
+
+    async fn release_locks(&self, namespace: &str, name: &str, snapshot_id: u64) -> Result<()> {
+        self.release_write_locks(namespace, name, snapshot_id).await
     }
 
     async fn swap_pointer(

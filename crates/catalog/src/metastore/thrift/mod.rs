@@ -16,6 +16,7 @@ use thrift::protocol::TType;
 use self::client::ThriftClient;
 use self::value::Value;
 use super::{Lookup, Metastore, PreviousLookup, RetryPolicy};
+use crate::commit::MetadataFiles;
 use crate::commit::{Committer, PointerCommitter};
 use crate::directory::ListingDepth;
 use crate::hive::{
@@ -101,8 +102,8 @@ impl Metastore for ThriftCatalog {
         self.list_namespaces().await.map(drop)
     }
 
-    fn create_committer(self: Arc<Self>, storage: Storage) -> Arc<dyn Committer> {
-        Arc::new(PointerCommitter { store: self, storage })
+    fn create_committer(self: Arc<Self>, files: MetadataFiles) -> Arc<dyn Committer> {
+        Arc::new(PointerCommitter { store: self, files })
     }
 
     fn get_partition_store(self: Arc<Self>) -> Option<Arc<dyn PartitionStore>> {

@@ -179,6 +179,13 @@ impl<'a> Execution<'a> {
                     false => error,
                 });
             }
+            if token.issuer.is_some_and(|it| !self.polling.has_seen_node(it)) {
+                let message = "all nodes may have stopped since the statement was posted, and a restored ledger would lack its records";
+                return Err(report_unknown_outcome(
+                    token.query_id,
+                    &Error::new(ErrorKind::UnknownQuery, message),
+                ));
+            }
             let encoded = match inline_statement {
                 Some(encoded) => encoded.clone().into(),
                 None => self.polling.load_statement(token.query_id).await?,

@@ -29,7 +29,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use serde_json::{Value, json};
 use shoal_core::{Error, ErrorKind, Result, WorkloadClass};
-use shoal_sql::{Query, Statement};
+use shoal_sql::{Query, Statement, WriteAction};
 use tokio::time::sleep;
 
 use self::client_session::{ClientSession, has_parametric_datetime};
@@ -111,6 +111,14 @@ async fn open_statement(
     }
     let is_write = write.is_some();
     token.is_write = is_write;
+    if write.is_some_and(|it| {
+        !matches!(
+            it.action,
+            WriteAction::Insert | WriteAction::ChangeRows { .. } | WriteAction::Truncate
+        )
+    }) {
+        token.issuer = Some(service.get_polling_service()?.get_node_id());
+    }
     if let Some(Statement::Query(query)) = script.get_only_statement()
         && !is_write
         && session.get_workload_class() == WorkloadClass::Dashboard

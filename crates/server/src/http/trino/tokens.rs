@@ -13,7 +13,7 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shoal_core::{Error, ErrorKind, QueryId, Result};
+use shoal_core::{Error, ErrorKind, NodeId, QueryId, Result};
 
 use crate::logins::Credential;
 use crate::{TokenKeys, report_unknown_outcome};
@@ -47,6 +47,10 @@ pub(super) struct Token {
     /// What authenticated `user`. It follows the other fields in both tokens.
     #[serde(skip)]
     pub(super) credential: Credential,
+    /// The node that answered the `POST` of a write whose repetition no snapshot would reveal. Only the recovery
+    /// token has it.
+    #[serde(skip)]
+    pub(super) issuer: Option<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,6 +79,7 @@ impl Token {
             is_write: false,
             result_digest: None,
             credential: Credential::Name,
+            issuer: None,
         }
     }
 }
@@ -102,8 +107,13 @@ impl TokenCipher {
             FORMAT_LABEL,
             &(expiry_seconds, token, token.credential),
         );
-        let recovery =
-            (expiry_seconds, remove_statement(token.clone()), token.is_write, token.result_digest);
+        let recovery = (
+            expiry_seconds,
+            remove_statement(token.clone()),
+            token.is_write,
+            token.result_digest,
+            token.issuer,
+        );
         let recovery = seal_value(
             &self.recovery_key,
             &create_recovery_label(&sealed),
@@ -114,14 +124,14 @@ impl TokenCipher {
 
     pub(super) fn open_token(&self, [id, sealed]: &[String; 2], now: Duration) -> Result<Token> {
         let recovery = id.split_once(RECOVERY_SEPARATOR).and_then(|(_, text)| {
-            open_value::<(u64, Token, bool, Option<u64>)>(
+            open_value::<(u64, Token, bool, Option<u64>, Option<NodeId>)>(
                 &self.recovery_key,
                 &create_recovery_label(sealed),
                 text,
             )
         });
-        let (is_write, result_digest) =
-            recovery.as_ref().map(|(it, _)| (it.2, it.3)).unwrap_or_default();
+        let (is_write, result_digest, issuer) =
+            recovery.as_ref().map(|(it, _)| (it.2, it.3, it.4)).unwrap_or_default();
         let opened = open_value::<(u64, Token)>(&self.statement_key, FORMAT_LABEL, sealed).or(
             recovery.map(|((expiry_seconds, token, ..), credential)| {
                 ((expiry_seconds, remove_statement(token)), credential)
@@ -132,6 +142,7 @@ impl TokenCipher {
             return Err(Error::new(ErrorKind::UnknownQuery, message));
         };
         (token.result_digest, token.credential) = (result_digest, credential);
+        token.issuer = issuer;
         token.is_write =
             is_write || matches!(token.position, Position::Start { is_write: true, .. });
         let error = Error::new(ErrorKind::UnknownQuery, "this nextUri has expired");
@@ -216,7 +227,7 @@ mod tests {
         let forged = seal_value(
             &cipher.recovery_key,
             &create_recovery_label("x"),
-            &(9_u64, token, true, None::<u64>),
+            &(9_u64, token, true, None::<u64>, None::<NodeId>),
         );
         let opened = cipher.open_token(&[format!("7.{forged}"), "x".to_owned()], Duration::ZERO);
         assert_eq!(opened.unwrap().position, Position::UnreadableStart);
