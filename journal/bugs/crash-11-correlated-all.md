@@ -8,5 +8,4 @@
 
 **Test.** `python/tests/sql/test_plan_growth.py`, and `tests/sql/clause_evaluation.slt` for NULLs and NaN.
 
-**Cost.** One more aggregate in such queries, also if the keys are unique. An inequality between columns that have many values is still tested for each pair, and so is the condition of a `FULL JOIN` without a key.
-Both kinds of join are expected failures in `python/tests/sql/test_known_query_bugs.py`.
+**Cost.** One more aggregate in such queries, also if the keys are unique. `m6-quadratic-joins.md` has the joins on inequalities.

@@ -1,9 +1,25 @@
-# M6: joins take quadratic time (open)
+# M6: joins took quadratic time
 
-**Found** by testers (models), at `1ef05d79`. No fix has been tried.
+**Found** by testers (models) and the query generator, at `1ef05d79`. `IN` on a `uuid` with ten distinct values did not end for a million rows. Nor did a range join beyond
+its memory, a join on one inequality, or a `LIMIT` above a filter of a lateral subquery. A join of long strings took ten times the CPU time in its second run.
 
-`IN` on a `uuid` with ten distinct values did not end for a million rows. Nor did a range join beyond its memory.
+| Cause | Fix |
+|---|---|
+| Shoal's join table knew only integers and text, so other joins went to DataFusion's, which visits each matching pair. So did a composite key beyond 64 bits, a build column that is binary, nested or long, and a mark join | The table takes every type: floats as integers, and the rest as Arrow's row format. A wide composite key is renumbered. Long values lower the batch size |
+| A semi join that returns build rows paired each with every probe row, also after its first match | Matched rows are unlinked from their key's chain, or removed from the index of intervals |
+| The index of intervals needed two opposite bounds and no key, ignored strictness, and ranked strings by 8 bytes | It takes any one or two inequalities, with exact ranks, within each key if keys are frequent |
+| Beyond its memory, a range join fell back to nested loops. A cross join, a hot key and a nullable `NOT IN` failed with `53200` | The build side is joined in blocks. `NOT IN` is partitioned, and each partition gets one row and one NULL of the subquery. A subquery's rows lose their duplicates before they spill |
+| Every string was assumed to have 24 bytes, so 640 MB were broadcast and spilled by each batch | The files' sizes give an estimate if they imply long values |
+| A lateral subquery was computed for all outer rows | Below a limit it first runs for 64 + 4*n* of them, if it has no equality |
 
-**Cause.** Shoal's join table lacks those key types, and DataFusion's semi join visits each matching pair. The range join falls back to nested loops.
+**What failed.** A shared table that was refused memory still fell back to DataFusion's join; its attempt now starts again and spills. The first two inequalities of a condition
+need not be a range, so the pair with a common operand is chosen. Blocks of whole batches exceeded small limits, so batches are divided.
 
-**Test.** `test_semi_join_on_a_float_key_is_not_quadratic` is expected to fail.
+**Cost.** A join in blocks reads its probe side once for each block, so its time still has the term build × probe ÷ memory. A join with an inequality and keys of 512 rows is not fused.
+All strings of a table get one estimate, so the short ones of a table with long ones may be shuffled needlessly, and long strings that compress over threefold are still underestimated.
+A lateral subquery whose first run gives too few rows reads its table twice.
+
+**Still open.** A condition without an equality or an inequality tests every pair, as do a volatile key below a right join and `IS NOT DISTINCT FROM` beside a frequent key of a full join.
+So do the rows with a NULL in a `NOT IN` of several columns.
+
+**Tests.** `python/tests/sql/test_join_growth.py`, and `test_join_keys.py`, which compares with DuckDB.

@@ -17,7 +17,7 @@
 
 **Cost.** A query that cannot fit runs its batch three times instead of twice before it fails. A window over a streamed input copies its strings once.
 The exceptions that `docs/execution.md` lists remain.
-Three of them are expected failures in `python/tests/sql/test_known_query_bugs.py`.
+Two of them are expected failures in `python/tests/sql/test_known_query_bugs.py`.
 
 **Percentiles** held each group's values, and DataFusion copied the lists several times while they spilled: under a limit of 16 MiB, groups of 3.2 MB failed.
 The run after a refusal now sorts the values on disk and keeps those at the required ranks, so a query that fits pays nothing. Its time was not measured.

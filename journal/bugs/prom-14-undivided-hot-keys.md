@@ -4,6 +4,8 @@
 
 **Cause.** Each remedy needs keys that can be sampled and compared, or a function whose parts can be combined.
 
-**Not fixed.** Each case needs a new distributed algorithm, and none was attempted.
+**Fixed for floats,** whose routing key is `x + 0.0`, and for join keys that are arrays or rows without floats. Each routed row costs one addition more.
 
-**Test.** `test_hot_float_key_is_divided` in `python/tests/memory/test_known_limits.py` is expected to fail.
+**Not fixed.** Each other case needs a new distributed algorithm, and none was attempted.
+
+**Test.** `test_hot_key_is_divided` in `python/tests/memory/test_known_limits.py` passes for a float, and is expected to fail for `dense_rank`.

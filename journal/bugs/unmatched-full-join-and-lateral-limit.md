@@ -8,7 +8,6 @@ of that input from which the subquery is computed.
 **Fix.** `full_joins.rs` rewrites the join to a union of its padded inputs. A limit of up to 65,535 rows directly above a lateral left join is repeated
 on its left input before that is copied.
 
-**Still open.** Any other join without an equality tests every pair. Under a filter or an inner join, a lateral subquery that needs the distinct outer values
-is still computed for all of them, unless its rows stream.
+`m6-quadratic-joins.md` has the other joins without an equality, and a limit above a filter.
 
 **Test.** `python/tests/sql/test_relational_rewrites.py`.

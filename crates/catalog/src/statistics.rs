@@ -3,15 +3,22 @@
 //! None is exact: the optimiser answers queries from exact statistics, and a writer's bounds may be
 //! truncated or wrong.
 
-use arrow::datatypes::{DataType, SchemaRef, TimeUnit};
+use arrow::datatypes::{DataType, Schema, SchemaRef, TimeUnit};
 use datafusion::common::stats::Precision;
 use datafusion::common::{ColumnStatistics, ScalarValue, Statistics};
-use shoal_scan::get_field_id;
+use shoal_scan::{Split, get_field_id, has_variable_width};
 
 use crate::pruning::{Bounds, BoundsIndex, Dimension, Key, KeyRange};
 
 /// The assumed size in memory of a string, binary or nested value.
 const VARIABLE_WIDTH_BYTES: usize = 32;
+/// The assumed size in a file of any other value, and of a file's footer.
+const STORED_VALUE_BYTES: u64 = 8;
+const FOOTER_BYTES_PER_COLUMN: u64 = 1 << 10;
+/// The assumed ratio of a long value's size in memory to that in a file.
+const COMPRESSION_RATIO: u64 = 3;
+/// A lesser estimate is within the error of those assumptions.
+const MIN_LONG_VALUE_BYTES: u64 = 128;
 /// The assumed rows of a table with hidden rows whose metadata has no count.
 const UNKNOWN_ROW_COUNT: usize = 1 << 24;
 
@@ -79,6 +86,25 @@ pub(crate) fn create_coarse_statistics(
     builder.add_rows(row_count.unwrap_or(UNKNOWN_ROW_COUNT) as u64);
     builder.columns.iter_mut().for_each(|(_, bounds)| *bounds = Bounds::UNKNOWN);
     builder.build()
+}
+
+/// Returns the mean size in memory of the values of variable length in `splits`, if that is large. `schema`
+/// has all columns of their table.
+pub(crate) fn estimate_long_value_bytes(schema: &Schema, splits: &[Split]) -> Option<u32> {
+    let fields = schema.fields();
+    let variable_count =
+        fields.iter().filter(|it| has_variable_width(it.data_type())).count() as u64;
+    let (mut size_bytes, mut row_count) = (0_u64, 0_u64);
+    for split in splits {
+        let range_bytes = split.range.end.min(split.file_size).saturating_sub(split.range.start);
+        let data_bytes = range_bytes.saturating_sub(FOOTER_BYTES_PER_COLUMN * fields.len() as u64);
+        size_bytes = size_bytes.saturating_add(data_bytes);
+        row_count = row_count.saturating_add(split.row_count);
+    }
+    let fixed_bytes = STORED_VALUE_BYTES * (fields.len() as u64 - variable_count);
+    let variable_bytes = size_bytes.checked_div(row_count)?.saturating_sub(fixed_bytes);
+    let value_bytes = variable_bytes.checked_div(variable_count)?.saturating_mul(COMPRESSION_RATIO);
+    (value_bytes >= MIN_LONG_VALUE_BYTES).then(|| value_bytes.try_into().unwrap_or(u32::MAX))
 }
 
 fn estimate_column(data_type: &DataType, bounds: Bounds, row_count: usize) -> ColumnStatistics {

@@ -23,7 +23,7 @@ use crate::iceberg::PinnedSnapshot;
 use crate::join_pruning::is_time;
 use crate::pruning::ScanFilters;
 use crate::scan_plan::ScanPlan;
-use crate::statistics::create_coarse_statistics;
+use crate::statistics::{create_coarse_statistics, estimate_long_value_bytes};
 
 /// One snapshot of a table, or one listing of a directory. Later changes do not affect it.
 #[derive(Clone)]
@@ -236,6 +236,8 @@ impl TableProvider for Table {
         };
         if self.has_hidden_rows() {
             scan = self.conceal_pruning(session, scan).await?;
+        } else if let Some(bytes) = estimate_long_value_bytes(&self.schema(), scan.get_splits()) {
+            scan = scan.with_long_value_bytes(bytes);
         }
         metrics::counter!("shoal_catalog_scans_total").increment(1);
         metrics::counter!("shoal_catalog_scan_planning_microseconds_total")

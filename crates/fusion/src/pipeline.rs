@@ -72,7 +72,7 @@ impl<'a> JoinParts<'a> {
         Ok(Self { build, probe, join_type, keys: &[], matches_nulls: false, filter, projection })
     }
 
-    pub(crate) fn from_hash_join(join: &'a HashJoinExec) -> Result<Self> {
+    fn from_hash_join(join: &'a HashJoinExec) -> Result<Self> {
         if join.null_aware {
             return Err(create_fallback_error("a join is null-aware"));
         }

@@ -200,8 +200,9 @@ impl<R> Program<R> {
         let mut tables = Vec::new();
         for (join, build) in self.joins.iter().zip(builds) {
             tables.push(match &join.build {
-                Build::Table(it) => {
-                    Some(Box::pin(it.load_table(build, context, reservation)).await?)
+                Build::Table(spec) => {
+                    let table = Box::pin(spec.load_table(build, context, reservation)).await?;
+                    spec.check_fusible(&table).map(|()| Some(table))?
                 }
                 Build::Indexed(_) => None,
             });
@@ -377,6 +378,11 @@ impl Compiler<'_> {
                 let expression = substitute_columns(resolved, &create_columns(build_indices))?;
                 match &mut self.joins[join_index].build {
                     Build::Table(table) => {
+                        let data_type =
+                            resolved.data_type(&Schema::new(self.pipeline.fields.clone()))?;
+                        if !is_fusible_attribute(&data_type) {
+                            return Err(create_fallback_error("a build column may be long"));
+                        }
                         let attribute_index = table.add_attribute(&expression, usage)?;
                         Operand::Attribute { join_index, attribute_index }
                     }
@@ -423,6 +429,11 @@ impl Compiler<'_> {
         let indices = expression.get_input_indices().iter();
         indices.map(|index| joins.iter().position(|join| join.field_indices.contains(index)))
     }
+}
+
+fn is_fusible_attribute(data_type: &DataType) -> bool {
+    use DataType::{Boolean, Utf8, Utf8View};
+    data_type.is_primitive() || matches!(data_type, Boolean | Utf8 | Utf8View)
 }
 
 /// Returns `argument`, or NULL where `condition` is not true.

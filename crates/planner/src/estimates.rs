@@ -51,9 +51,12 @@ const MAX_DENSE_RANGE_PER_ROW: f64 = 64.0;
 
 /// Returns the decoded size of all that `plan` reads from tables.
 pub(crate) fn estimate_scanned_bytes(plan: &PlanRef) -> u64 {
-    list_scans(plan)
-        .flat_map(|scan| scan.get_splits().iter().map(|split| scan.estimate_cost_bytes(split)))
-        .sum()
+    let estimate_scan = |scan: &TableScanExec| {
+        let long_bytes = scan.list_long_value_bytes().fold(0, u64::saturating_add);
+        let sizes = scan.get_splits().iter().map(|it| it.row_count.saturating_mul(long_bytes));
+        sizes.fold(scan.estimate_total_bytes(), u64::saturating_add)
+    };
+    list_scans(plan).map(estimate_scan).fold(0, u64::saturating_add)
 }
 
 /// Estimates each operator of a query once.
@@ -93,6 +96,8 @@ struct Domain {
     remaining_value_count: f64,
     /// Of an integer or a time.
     bounds: Option<(f64, f64)>,
+    /// The size of a value if it is known to be long, and otherwise 0.
+    long_value_bytes: f64,
 }
 
 impl Estimator {
@@ -144,14 +149,21 @@ impl Estimator {
 
     /// Returns the decoded size of the rows that `plan` produces.
     pub(crate) fn estimate_bytes(&self, plan: &PlanRef) -> u64 {
-        (self.estimate_rows(plan) * estimate_row_bytes(&plan.schema())) as u64
+        (self.estimate_rows(plan) * self.estimate_width(plan)) as u64
+    }
+
+    /// Returns the decoded size of one row of `plan`.
+    pub(crate) fn estimate_width(&self, plan: &PlanRef) -> f64 {
+        let long_bytes: f64 =
+            self.estimate(plan).columns.iter().map(|it| it.long_value_bytes).sum();
+        estimate_row_bytes(&plan.schema()) + long_bytes
     }
 
     /// Like [`Self::estimate_bytes`], but an aggregate is assumed to have few groups, as those of
     /// dashboards do. That is the safe error for a decision to add stages.
     pub(crate) fn estimate_typical_bytes(&self, plan: &PlanRef) -> u64 {
-        (self.guess_group_count(plan).min(self.estimate_rows(plan))
-            * estimate_row_bytes(&plan.schema())) as u64
+        (self.guess_group_count(plan).min(self.estimate_rows(plan)) * self.estimate_width(plan))
+            as u64
     }
 
     /// Returns the most groups that `keys` can form of the rows of `input`.
@@ -419,7 +431,12 @@ impl Estimate {
 
 impl Domain {
     fn create_unknown(max_value_count: f64) -> Self {
-        Self { max_value_count, remaining_value_count: max_value_count, bounds: None }
+        Self {
+            max_value_count,
+            remaining_value_count: max_value_count,
+            bounds: None,
+            long_value_bytes: 0.0,
+        }
     }
 }
 
@@ -436,7 +453,13 @@ fn estimate_leaf(plan: &PlanRef) -> (f64, Vec<Domain>) {
         let value_count = bounds.map_or(row_count, |(lower, upper)| upper - lower + 1.0);
         Domain { bounds, ..Domain::create_unknown(value_count.min(row_count).max(1.0)) }
     };
-    (row_count, statistics.column_statistics.iter().map(describe_column).collect())
+    let mut columns = statistics.column_statistics.iter().map(describe_column).collect_vec();
+    if let Some(scan) = plan.downcast_ref::<TableScanExec>() {
+        for (column, size_bytes) in columns.iter_mut().zip(scan.list_long_value_bytes()) {
+            column.long_value_bytes = size_bytes as f64;
+        }
+    }
+    (row_count, columns)
 }
 
 fn read_number(value: &ScalarValue) -> Option<f64> {

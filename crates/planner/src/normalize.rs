@@ -26,12 +26,13 @@ use crate::PlanRef;
 use crate::nesting::run_with_stack;
 use crate::operators::{Concat, OperatorExec};
 use crate::ordering::{has_order, is_explicitly_sorted, rebuild_plan, sort_plan, strip_sort};
-use crate::split::{extract_null_safe_keys, remove_null_awareness};
+use crate::split::{extract_null_safe_keys, pull_up_limit, remove_null_awareness};
 
 /// Returns an equivalent plan in which every operator has one partition.
 pub(crate) fn normalize_plan(plan: PlanRef) -> Result<PlanRef> {
     run_with_stack(|| {
-        normalize_operator(plan).and_then(remove_null_awareness).and_then(extract_null_safe_keys)
+        let plan = normalize_operator(plan).and_then(pull_up_limit)?;
+        remove_null_awareness(plan).and_then(extract_null_safe_keys)
     })
 }
 

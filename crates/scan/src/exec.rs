@@ -46,6 +46,8 @@ pub struct TableScanExec {
     /// `None` once the splits were replaced.
     statistics: Option<Arc<Statistics>>,
     row_width_bytes: u64,
+    /// See [`Self::with_long_value_bytes`].
+    long_value_bytes: u32,
     /// The number of data files in the table. Only the node that planned the scan knows it.
     table_file_count: Option<u64>,
     fragment_key: Option<u128>,
@@ -78,6 +80,7 @@ impl TableScanExec {
             loader: Loader::new(Arc::new(SharedScan::new(spec, predicate)), splits),
             properties: Arc::new(properties),
             statistics: Some(Arc::new(statistics)),
+            long_value_bytes: 0,
             table_file_count: None,
             fragment_key: None,
             is_indexed: false,
@@ -112,6 +115,19 @@ impl TableScanExec {
     /// Returns [`Self::estimate_cost_bytes`] of all splits.
     pub fn estimate_total_bytes(&self) -> u64 {
         self.get_splits().iter().map(|it| self.estimate_cost_bytes(it)).fold(0, u64::saturating_add)
+    }
+
+    /// Records the decoded size of a value of variable length, if the sizes of the files imply long ones.
+    /// Only the node that planned the scan knows it.
+    pub fn with_long_value_bytes(self, long_value_bytes: u32) -> Self {
+        Self { long_value_bytes, ..self }
+    }
+
+    /// Returns the result of [`Self::with_long_value_bytes`] for each column to which it applies, or else 0.
+    pub fn list_long_value_bytes(&self) -> impl Iterator<Item = u64> {
+        self.get_spec().schema.fields().iter().map(|field| {
+            u64::from(self.long_value_bytes) * u64::from(has_variable_width(field.data_type()))
+        })
     }
 
     /// Records the number of data files in the table, for [`Self::describe_files`].
@@ -187,6 +203,7 @@ impl TableScanExec {
             properties: self.properties.clone(),
             statistics: self.statistics.clone().filter(|_| TestSwitch::CheckClaims.is_enabled()),
             row_width_bytes: self.row_width_bytes,
+            long_value_bytes: self.long_value_bytes,
             table_file_count: self.table_file_count,
             fragment_key: self.fragment_key,
             is_indexed: self.is_indexed,
@@ -277,6 +294,12 @@ impl TableScanExec {
     ) -> impl Stream<Item = Result<Segment>> + use<> {
         create_segment_stream(context, self.loader.clone())
     }
+}
+
+/// Returns whether the values of `data_type` can have any size.
+pub fn has_variable_width(data_type: &DataType) -> bool {
+    !data_type.is_primitive()
+        && !matches!(data_type, DataType::Boolean | DataType::FixedSizeBinary(_) | DataType::Null)
 }
 
 fn estimate_width(data_type: &DataType) -> u64 {

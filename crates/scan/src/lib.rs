@@ -96,7 +96,7 @@ pub use deletes::{
 };
 pub use disk_cache::DiskCache;
 pub use durations::DurationField;
-pub use exec::TableScanExec;
+pub use exec::{TableScanExec, has_variable_width};
 pub use expression::{RowExpression, SegmentExpression};
 pub use filter::SegmentFilter;
 pub use fragment_cache::{

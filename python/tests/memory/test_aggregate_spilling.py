@@ -102,3 +102,32 @@ def test_many_groups_of_map_aggregates_spill(cluster):
     sql = f"SELECT sum(cardinality(counts)), sum(texts[2 * k + 1]::int - 2 * k) FROM ({groups})"
 
     assert run_query(cluster.start_node(), sql) == [(ROW_COUNT, ROW_COUNT // 2)]
+
+
+@pytest.mark.parametrize(
+    ("other_value", "clause"),
+    [
+        ("sum(count(*)) OVER ()", ""),
+        ("2 * count(*)", "HAVING count(*) > (SELECT min(id) FROM db.t)"),
+        ("2 * count(*)", "LIMIT 5"),
+        ("2 * count(*)", "ORDER BY k LIMIT 5"),
+        (f"max_by({ROW_COUNT} + id / 2, -id)", ""),
+    ],
+)
+def test_percentile_spills_below_other_operators(cluster, other_value, clause):
+    sql = f"SELECT id % 2 AS k, {MEDIAN}, {other_value} FROM db.t GROUP BY k {clause}"
+
+    rows = run_query(cluster.start_node(), sql)
+
+    assert sorted(rows) == [(0, 49_998, ROW_COUNT), (1, 49_999, ROW_COUNT)]
+
+
+def test_long_lists_of_partial_states_keep_their_pairs(binary_directory, tmp_path):
+    groups = """SELECT array_agg(id) AS ids, array_agg(-id) AS negated, count(*) AS row_count,
+        avg(id) AS mean FROM db.t GROUP BY id % 2"""
+    sql = f"""SELECT count(*), max(abs(id + negation)), max(row_count), max(mean)
+        FROM ({groups}), unnest(ids, negated) pairs (id, negation)"""
+    with LocalNodes(binary_directory, tmp_path) as cluster:
+        cluster.write_table("db.t", {"id": np.arange(400_000)}, file_count=2)
+
+        assert run_query(cluster.start_node(), sql) == [(800_000, 0, 400_000, 200_000)]

@@ -18,22 +18,22 @@ def cluster(binary_directory, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "key_type",
+    "window",
     [
-        "bigint",
+        "row_number() OVER (PARTITION BY key ORDER BY id)",
+        "row_number() OVER (PARTITION BY key::float8 ORDER BY id)",
         pytest.param(
-            "float8", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="PROM-14")
+            "dense_rank() OVER (PARTITION BY key ORDER BY id)",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="PROM-14"),
         ),
     ],
 )
-def test_hot_float_key_is_divided(cluster, key_type):
+def test_hot_key_is_divided(cluster, window):
     ids = np.random.default_rng(1).integers(0, 1 << 60, 1_000_000)
     cluster.write_table("db.t", {"id": ids, "key": ids % 2}, file_count=4)
-    numbers = f"SELECT row_number() OVER (PARTITION BY key::{key_type} ORDER BY id) n FROM db.t"
+    sql = f"EXPLAIN SELECT max(n) FROM (SELECT {window} n FROM db.t)"
 
-    plan = run_query(cluster.start_node(), f"EXPLAIN SELECT max(n) FROM ({numbers})")
-
-    assert "shuffled by cells" in str(plan)
+    assert "shuffled by cells" in str(run_query(cluster.start_node(), sql))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="CRASH-5: it is tried on two nodes")

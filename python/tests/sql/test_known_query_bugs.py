@@ -19,34 +19,12 @@ def nodes(binary_directory, tmp_path):
 @pytest.mark.xfail(
     strict=True, raises=(QueryCanceled, OutOfMemory), reason="CRASH-11: each pair of rows is tested"
 )
-@pytest.mark.parametrize(
-    ("tables", "expected"),
-    [
-        (f"db.t a JOIN db.t b ON a.n > b.n + {ROW_COUNT - 2}", 1),
-        (
-            "(db.t a CROSS JOIN db.t b) RIGHT JOIN (SELECT 1) c ON true"
-            " WHERE a.n + floor(random())::int = b.n",
-            ROW_COUNT,
-        ),
-    ],
-    ids=["one_bound", "volatile_key_below_right_join"],
-)
-def test_join_without_a_hash_key_is_not_quadratic(nodes, tables, expected):
+def test_volatile_key_below_a_right_join_is_not_quadratic(nodes):
+    sql = """SELECT count(*) FROM (db.t a CROSS JOIN db.t b) RIGHT JOIN (SELECT 1) c ON true
+        WHERE a.n + floor(random())::int = b.n"""
     with connect_postgres(nodes.start_node()) as connection:
         connection.execute("SET statement_timeout = '2s'")
-        assert connection.execute(f"SELECT count(*) FROM {tables}").fetchall() == [(expected,)]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=QueryCanceled, reason="CRASH-11: the subquery runs for all outer values"
-)
-def test_limit_above_a_filter_stops_a_lateral_subquery(nodes):
-    sql = """SELECT row_count > 0 FROM db.t a,
-        LATERAL (SELECT count(*) AS row_count FROM db.t b WHERE b.n % 7 <> a.n) counts
-        WHERE row_count > 0 LIMIT 1"""
-    with connect_postgres(nodes.start_node()) as connection:
-        connection.execute("SET statement_timeout = '2s'")
-        assert connection.execute(sql).fetchall() == [(True,)]
+        assert connection.execute(sql).fetchall() == [(ROW_COUNT,)]
 
 
 @pytest.mark.xfail(strict=True, raises=OutOfMemory, reason="PROM-10: the operator does not spill")
@@ -54,9 +32,6 @@ def test_limit_above_a_filter_stops_a_lateral_subquery(nodes):
     "sql",
     [
         "SELECT length(string_agg(text, '')) > 0 FROM texts",
-        "SELECT count(*) > 0 FROM db.t WHERE n::text NOT IN (SELECT text FROM texts)",
-        """SELECT count(*) > 0 FROM db.t
-            WHERE n::text NOT IN (SELECT text FROM texts WHERE text IS NOT NULL)""",
         "SELECT cardinality(histogram(text)) > 0 FROM texts",
     ],
 )

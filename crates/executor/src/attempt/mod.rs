@@ -26,7 +26,7 @@ use futures::future::try_join_all;
 use itertools::{Either, Itertools};
 use shoal_core::{
     Assignment, AttemptError, AttemptPhase, ErrorKind, InputMode, InputOutputs, OutputSummary,
-    QueryAccount, StageIndex, TaskIndex,
+    QueryAccount, Resource, StageIndex, TaskIndex,
 };
 use shoal_planner::{
     BucketRule, Exchange, Fragment, PlanRef, RowSource, TaskDescriptor, is_deterministic,
@@ -39,7 +39,9 @@ use crate::attempt::reuse::AttemptReuse;
 use crate::attempt::stage::{LeafScope, PreparedStage, Template, list_leaves};
 use crate::attempt::task_time::record_task_cpu_time;
 use crate::memory::{SizeLimits, create_reservation};
+use crate::operators::list_states::ListStates;
 use crate::operators::pacing::BatchSizeLowered;
+use crate::operators::sorted_percentiles::has_percentiles;
 use crate::pool::run_queue::QueryShare;
 use crate::result::upload::Uploader;
 use crate::shuffle::output::{ALL_BUCKETS, BucketRange};
@@ -179,6 +181,10 @@ impl Attempt<'_> {
             template.get_or_try_init(|| self.load_template(fragment)),
             self.load_inputs(fragment, &leaves, is_alone, &mut reuse),
         )?;
+        // A first run would take the node's memory before it is refused, because a list cannot spill.
+        let memory_limit_bytes = query.memory.account.get_limit(Resource::WorkingMemory);
+        let can_share_builds = can_share_builds
+            && !(input_bytes as u64 > memory_limit_bytes / 2 && has_percentiles(&fragment.plan));
         let pipelines = (inputs.into_iter())
             .map(|input| {
                 input
@@ -205,8 +211,9 @@ impl Attempt<'_> {
         )?;
         let uploader = (fragment.result_schema.clone())
             .map(|schema| Uploader::new(executor, assignment.query_id, query, schema));
-        let compute =
-            AssertUnwindSafe(run_pipelines(pipelines, context, writer, uploader)).catch_unwind();
+        let list_states = ListStates::from_plan(&fragment.plan);
+        let compute = run_pipelines(pipelines, list_states, context, writer, uploader);
+        let compute = AssertUnwindSafe(compute).catch_unwind();
         #[cfg(feature = "stragglers")]
         let compute = crate::attempt::stragglers::inject_straggler(assignment.attempt_id, compute);
         let compute = record_task_cpu_time(assignment, attempts.clone().run_attempt(compute));

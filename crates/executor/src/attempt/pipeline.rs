@@ -11,6 +11,7 @@ use shoal_scan::PartialResult;
 use crate::attempt::reuse::combine_results;
 use crate::operators::distinct::DistinctRouter;
 use crate::operators::fused_rows::RowAttempt;
+use crate::operators::list_states::ListStates;
 use crate::operators::vector_steps::{StepOutput, VectorSteps};
 use crate::pool::yielding::yield_between_batches;
 use crate::result::upload::Uploader;
@@ -52,6 +53,7 @@ impl Pipeline<Source> {
 
 pub(crate) async fn run_pipelines(
     pipelines: Vec<Pipeline<PlanRef>>,
+    list_states: Option<ListStates>,
     context: Arc<TaskContext>,
     mut writer: OutputWriter,
     mut uploader: Option<Uploader>,
@@ -67,6 +69,9 @@ pub(crate) async fn run_pipelines(
         drop(source);
         let mut batches =
             yield_between_batches(batches.map(move |batch| cast_batch(batch?, &schema)).boxed());
+        if let Some(states) = list_states.clone() {
+            batches = states.divide_rows(batches);
+        }
         while let Some(batch) = batches.try_next().await? {
             match &mut uploader {
                 Some(uploader) => uploader.write_batch(batch, &partitioner, &mut writer).await?,

@@ -29,8 +29,8 @@ use crate::operators::aggregate::HashAggregate;
 use crate::operators::fused::FusedStage;
 use crate::operators::fused_rows::RowStage;
 use crate::operators::join::SpillingJoin;
+use crate::operators::keyless_join::KeylessJoin;
 use crate::operators::pacing::{BatchSizes, remove_pacing};
-use crate::operators::range_join::RangeJoin;
 use crate::operators::shared_join::SharedBuilds;
 use crate::operators::sorted_percentiles::{SortedCells, SortedPercentiles, find_percentiles};
 use crate::operators::vector_steps::VectorSteps;
@@ -194,7 +194,8 @@ fn copy_plan(
     match scope {
         LeafScope::Attempt if let Some(window) = FrameWindow::replace_window(&copy) => Ok(window),
         LeafScope::Attempt => {
-            let executable = RangeJoin::wrap_join(HashAggregate::wrap_aggregate(Arc::clone(&copy)));
+            let executable =
+                KeylessJoin::wrap_join(HashAggregate::wrap_aggregate(Arc::clone(&copy)));
             let executable = bound_window(SpillingJoin::wrap_join(executable)?)?;
             Ok(match shared_builds {
                 Some(_) => VectorSteps::wrap_operator(&copy, executable),

@@ -4,9 +4,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use datafusion::common::Result;
+use datafusion::common::{JoinSide, JoinType, Result};
 use datafusion::execution::TaskContext;
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
 use datafusion::physical_plan::limit::LocalLimitExec;
@@ -17,15 +16,16 @@ use shoal_fusion::BatchJoin;
 use shoal_planner::{BatchStream, OperatorExec, PlanRef, StreamOperator, has_order};
 
 use crate::attempt::stage::replace_children;
-use crate::batches::{measure_batch, trim_batch};
+use crate::operators::join_blocks::{Block, BlockCost, is_memory_error, join_blocks, probe_blocks};
+use crate::operators::preemptible::get_original_condition;
 use crate::operators::spilled_rows::{SingleUse, read_partition, spill_rows};
+use crate::operators::subquery_rows::SubqueryRows;
 use crate::shuffle::writer::Partitioner;
 
 const PARTITION_COUNT: u32 = 32;
 /// A partition that is still too large after this many passes consists of a few keys.
 const MAX_PASS_COUNT: u64 = 3;
-/// What a hash table needs for each row, besides two copies of its values.
-const TABLE_ROW_BYTES: usize = 32;
+const HASH_TABLE_COST: BlockCost = BlockCost { copy_count: 2, row_bytes: 32 };
 
 /// Runs `join` on other inputs than its own.
 #[derive(Clone)]
@@ -34,12 +34,11 @@ pub(crate) struct SpillingJoin {
 }
 
 impl SpillingJoin {
-    /// Returns `plan`, made able to spill if it is a hash join whose partitions are independent.
+    /// Returns `plan`, made able to spill if it is a hash join that need not keep an order.
     pub(crate) fn wrap_join(plan: PlanRef) -> Result<PlanRef> {
-        let Some(join) = plan.downcast_ref::<HashJoinExec>() else { return Ok(plan) };
-        if join.null_aware || has_order(&plan) {
+        let Some(join) = plan.downcast_ref::<HashJoinExec>().filter(|_| !has_order(&plan)) else {
             return Ok(plan);
-        }
+        };
         let inputs = vec![Arc::clone(join.left()), Arc::clone(join.right())];
         let operator = Self { join: Arc::new(join.builder().build()?) };
         let wrapped = OperatorExec::create_plan(operator, inputs, plan.schema());
@@ -57,38 +56,46 @@ impl SpillingJoin {
         context: Arc<TaskContext>,
     ) -> BoxFuture<'static, Result<BatchStream>> {
         let join_streams = async move {
-            let consumer = MemoryConsumer::new("a hash join").with_can_spill(pass < MAX_PASS_COUNT);
-            let reservation = consumer.register(context.memory_pool());
-            let mut buffered = Vec::new();
-            let mut outcome = Ok(());
-            while outcome.is_ok()
-                && let Some(batch) = build.try_next().await?.map(trim_batch)
-            {
-                let size_bytes = batch.get_array_memory_size().min(2 * measure_batch(&batch));
-                outcome = reservation.try_grow(2 * size_bytes + TABLE_ROW_BYTES * batch.num_rows());
-                buffered.push(batch);
+            let block = Block::read(&mut build, HASH_TABLE_COST, &context).await?;
+            let join = compile_batch_join(&(Arc::clone(&self.join) as _), false);
+            if block.is_last {
+                match join.as_ref().map(|join| block.build_table(join, &context)) {
+                    Some(Ok(table)) => return Ok(table.probe(None, probe, &context)),
+                    Some(Err(error)) if is_memory_error(&error) => {}
+                    _ => return self.join_in_memory([block.into_stream(), probe], context),
+                }
             }
-            if outcome.is_ok()
-                && let Some(join) = compile_batch_join(&self.join, false)
-                && let table_reservation =
-                    MemoryConsumer::new("a join table").register(context.memory_pool())
-                && let Ok(table) = join.build_table(&buffered, &table_reservation)
-            {
-                let batches = join.probe_table(table, probe, context.session_config().batch_size());
-                // The closure holds the reservation as long as the stream holds the table.
-                return Ok(batches.inspect(move |_| _ = table_reservation.size()).boxed());
-            }
-            let buffered = release_when_read(stream::iter(buffered).map(Ok).boxed(), reservation);
-            match outcome {
-                Ok(()) => self.join_in_memory([buffered, probe], context),
-                Err(error) if pass == MAX_PASS_COUNT => Err(error),
-                Err(_) => {
-                    self.join_partitions([buffered.chain(build).boxed(), probe], pass, context)
-                        .await
+            let inputs = [block.into_stream().chain(build).boxed(), probe];
+            match join {
+                _ if pass < MAX_PASS_COUNT && self.find_first_partition_key().is_some() => {
+                    self.join_partitions(inputs, pass, context).await
+                }
+                Some(join) => probe_blocks(join, inputs, self.join.right(), context).await,
+                None if !self.join.null_aware => self.join_in_memory(inputs, context),
+                None if self.join.join_type == JoinType::RightAnti => {
+                    self.join_swapped(inputs, pass, context)
+                }
+                // The result of each build row is independent of the others.
+                None => {
+                    let (probe, join_context) = (Arc::clone(self.join.right()), context.clone());
+                    let join_block = move |block: Block, probe| {
+                        self.join_in_memory([block.into_stream(), probe], join_context.clone())
+                    };
+                    join_blocks(inputs, &probe, context, join_block).await
                 }
             }
         };
         join_streams.boxed()
+    }
+
+    /// Returns the index of the first key by which the inputs may be partitioned. A NULL among the
+    /// values of `NOT IN` concerns other values too, and [`SubqueryRows`] repeats only that of one column.
+    fn find_first_partition_key(&self) -> Option<usize> {
+        let (join, value_count) = (&self.join, self.join.null_aware_value_keys.max(1));
+        if !join.null_aware || join.on().len() == 1 && join.filter().is_none() {
+            return Some(0);
+        }
+        (value_count < join.on().len()).then_some(value_count)
     }
 
     fn join_in_memory(
@@ -109,18 +116,28 @@ impl SpillingJoin {
         pass: u64,
         context: Arc<TaskContext>,
     ) -> Result<BatchStream> {
-        let (build_keys, probe_keys) = self.join.on().iter().cloned().unzip();
+        let first_key = self.find_first_partition_key().expect("the join can be partitioned");
+        let (build_keys, probe_keys) = self.join.on()[first_key..].iter().cloned().unzip();
         let [build_keys, probe_keys] =
             [build_keys, probe_keys].map(|keys| Partitioner::Hash { keys, seed: pass + 1 });
+        let [mut build_rows, mut probe_rows] =
+            [JoinSide::Left, JoinSide::Right].map(|side| SubqueryRows::new(&self.join, side));
+        let build = build.map(|batch| build_rows.reduce_batch(batch?)).boxed();
         let build = spill_rows(build, &build_keys, PARTITION_COUNT, &context).await?;
+        let probe = probe.map(|batch| probe_rows.reduce_batch(batch?)).boxed();
         let probe = spill_rows(probe, &probe_keys, PARTITION_COUNT, &context).await?;
         let sizes = [&build, &probe].map(|output| output.estimate_bucket_bytes(PARTITION_COUNT));
         let join_partition = move |partition: u32| {
             let read = |output, input| read_partition(output, partition, input, &context);
-            let inputs = [read(&build, self.join.left())?, read(&probe, self.join.right())?];
+            let inputs = [
+                build_rows.add_common_rows(read(&build, self.join.left())?),
+                probe_rows.add_common_rows(read(&probe, self.join.right())?),
+            ];
             let [build_bytes, probe_bytes] =
                 sizes.each_ref().map(|sizes| sizes[partition as usize]);
-            if build_bytes <= probe_bytes {
+            // DataFusion has no null-aware join that marks its probe side.
+            let is_fixed = self.join.null_aware && self.join.join_type == JoinType::LeftMark;
+            if build_bytes <= probe_bytes || is_fixed {
                 let joined = self.clone().join_streams(inputs, pass + 1, Arc::clone(&context));
                 Ok(joined.try_flatten_stream().boxed())
             } else {
@@ -177,17 +194,9 @@ impl fmt::Display for SpillingJoin {
 
 /// Returns `None` if DataFusion must run `join`.
 /// See [`BatchJoin::compile`].
-pub(crate) fn compile_batch_join(
-    join: &HashJoinExec,
-    encodes_strings: bool,
-) -> Option<Arc<BatchJoin>> {
-    BatchJoin::compile(join, encodes_strings)
+pub(crate) fn compile_batch_join(join: &PlanRef, encodes_strings: bool) -> Option<Arc<BatchJoin>> {
+    BatchJoin::compile(join, encodes_strings, get_original_condition)
         .ok()
         .filter(|_| !TestSwitch::NoFusion.is_enabled())
         .map(Arc::new)
-}
-
-/// Releases `reservation` as soon as `batches` is read, because the reader then reserves the rows.
-fn release_when_read(batches: BatchStream, reservation: MemoryReservation) -> BatchStream {
-    batches.inspect(move |_| _ = reservation.free()).boxed()
 }

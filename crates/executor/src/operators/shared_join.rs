@@ -11,15 +11,17 @@ use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use shoal_core::check_preemption;
-use shoal_fusion::{BatchJoin, BuildSide, JoinTable};
+use shoal_fusion::{BatchJoin, BatchTable, BuildSide};
 use shoal_planner::{BatchStream, OperatorExec, PlanRef, StreamOperator, has_order};
 use shoal_scan::TableScanExec;
 use tokio::sync::OnceCell;
 
 use crate::attempt::stage::replace_children;
+use crate::batches::row_width::measure_widest_row;
 use crate::operators::indexed_join::IndexedJoins;
 use crate::operators::join::compile_batch_join;
-use crate::operators::pacing::remove_pacing;
+use crate::operators::join_blocks::is_memory_error;
+use crate::operators::pacing::{MAX_BATCH_BYTES, remove_pacing};
 use crate::operators::vector_steps::VectorSteps;
 use crate::wrap_error;
 
@@ -34,7 +36,14 @@ pub(crate) struct SharedBuild {
     pub(crate) join: Arc<BatchJoin>,
     input: BuildSide,
     /// `None` if the rows are not supported.
-    table: OnceCell<Option<(Arc<JoinTable>, MemoryReservation)>>,
+    table: OnceCell<Option<SharedTable>>,
+}
+
+pub(crate) struct SharedTable {
+    pub(crate) table: Arc<BatchTable>,
+    /// No pace has measured the rows of a build side that was read as vectors.
+    max_batch_size: usize,
+    _reservation: MemoryReservation,
 }
 
 impl SharedBuilds {
@@ -55,9 +64,9 @@ impl SharedBuilds {
                 // The table of a whole scan is cached, so its dictionaries are built once.
                 let encodes_strings = VectorSteps::from_plan(copy.children()[1]).is_some()
                     && remove_pacing(join.children()[0])?.is::<TableScanExec>();
-                let compile_join = |join| compile_batch_join(join, encodes_strings);
                 let build =
-                    match join.downcast_ref().filter(|_| is_unordered).and_then(compile_join) {
+                    match is_unordered.then(|| compile_batch_join(join, encodes_strings)).flatten()
+                    {
                         Some(join) => Some(Arc::new(SharedBuild {
                             join,
                             input: copy_build()?,
@@ -82,17 +91,28 @@ impl SharedBuild {
     pub(crate) async fn load_table(
         &self,
         context: &Arc<TaskContext>,
-    ) -> Result<Option<&Arc<JoinTable>>> {
+    ) -> Result<Option<&SharedTable>> {
         let load_table = async || {
             let reservation = MemoryConsumer::new("a join table").register(context.memory_pool());
-            let table = self.join.load_table(&self.input, context, &reservation).await;
+            let table = match self.join.load_table(&self.input, context, &reservation).await {
+                // The attempt starts again, and spills.
+                Err(error) if is_memory_error(&error) && self.join.skips_pairs() => {
+                    return Err(error);
+                }
+                outcome => outcome,
+            };
             let table =
                 table.inspect_err(|cause| tracing::debug!(%cause, "DataFusion runs a join"));
+            let share_table = |table: Arc<BatchTable>| {
+                let row_bytes = measure_widest_row(&table.list_long_values());
+                let max_batch_size = (MAX_BATCH_BYTES / row_bytes.max(1)).max(1);
+                SharedTable { table, max_batch_size, _reservation: reservation }
+            };
             // If this attempt was cancelled, the next one builds the table.
-            check_preemption().map(|()| table.ok().zip(Some(reservation)))
+            check_preemption().map_err(wrap_error).map(|()| table.ok().map(share_table))
         };
-        let table = self.table.get_or_try_init(load_table).await.map_err(wrap_error)?;
-        Ok(table.as_ref().map(|(table, _)| table))
+        let table = self.table.get_or_try_init(load_table).await?;
+        Ok(table.as_ref())
     }
 }
 
@@ -105,13 +125,18 @@ struct SharedJoin {
 
 impl SharedJoin {
     async fn start(self, probe: PlanRef, context: Arc<TaskContext>) -> Result<BatchStream> {
-        let Some(table) = self.build.load_table(&context).await? else {
+        let Some(shared) = self.build.load_table(&context).await? else {
             let children = vec![Arc::clone(self.fallback.children()[0]), probe];
             return Ok(replace_children(&self.fallback, children)?.execute(0, context)?.boxed());
         };
-        let batch_size = context.session_config().batch_size();
+        let batch_size = context.session_config().batch_size().min(shared.max_batch_size);
         let probe = probe.execute(0, context)?.boxed();
-        Ok(Arc::clone(&self.build.join).probe_table(Arc::clone(table), probe, batch_size))
+        Ok(Arc::clone(&self.build.join).probe_table(
+            Arc::clone(&shared.table),
+            None,
+            probe,
+            batch_size,
+        ))
     }
 }
 

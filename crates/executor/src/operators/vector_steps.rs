@@ -55,10 +55,10 @@ impl Step {
             }
             Self::Join(build) => build,
         };
-        let Some(table) = build.load_table(context).await? else {
+        let Some(shared) = build.load_table(context).await? else {
             return not_impl_err!("the build side of a join has no table");
         };
-        let output = build.join.probe_vectors(table, rows)?;
+        let output = build.join.probe_vectors(&shared.table, rows)?;
         reservation.try_resize(output.get_memory_bytes()).map(|()| output)
     }
 }

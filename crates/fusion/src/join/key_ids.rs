@@ -1,8 +1,10 @@
 //! Numbers the values of one join key from 1. A value that cannot match has the ID 0.
 
-use arrow::array::{Array, ArrayRef, AsArray, StringViewArray};
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, Decimal128Type};
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray};
+use arrow::compute::concat;
+use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, Int64Type};
 use datafusion::common::Result;
 use datafusion::execution::memory_pool::MemoryReservation;
 use itertools::Itertools;
@@ -11,7 +13,8 @@ use shoal_vector::{Code, CodedVector, Values, Vector, with_codes};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::integer_map::IntegerMap;
-use crate::create_fallback_error;
+use super::key_bytes::encode_bytes;
+use crate::{check_preemption, create_fallback_error};
 
 /// A wider range leaves no room in 64 bits for the other parts of a composite key.
 const MAX_COMPOSITE_RANGE: u64 = 1 << 31;
@@ -28,28 +31,11 @@ pub(super) struct KeyIds {
 enum KeyValues {
     /// The ID is `value - base`, which `renumbering` may map to a smaller one.
     Integers { base: i64, max_offset: u64, renumbering: Option<IntegerMap> },
-    /// The ID is an index into `strings`, plus 1.
-    Strings { strings: StringViewArray, ids_by_hash: IntegerMap },
+    /// The ID is an index into `strings`, plus 1. Those are [`encode_bytes`] of values of `data_type`.
+    Strings { strings: BinaryViewArray, ids_by_hash: IntegerMap, data_type: DataType },
 }
 
 impl KeyIds {
-    pub(super) fn supports_type(data_type: &DataType) -> bool {
-        use DataType::*;
-        matches!(
-            data_type,
-            Boolean
-                | Int16
-                | Int32
-                | Int64
-                | Date32
-                | Time64(_)
-                | Timestamp(..)
-                | Decimal128(..)
-                | Utf8
-                | Utf8View
-        )
-    }
-
     /// `parts` has the key of every build row.
     pub(super) fn new(
         parts: &[Vector],
@@ -57,6 +43,7 @@ impl KeyIds {
         matches_nulls: bool,
         reservation: &MemoryReservation,
     ) -> Result<Self> {
+        let parts: &Vec<_> = &parts.iter().map(replace_floats).try_collect()?;
         let coded: Option<Vec<_>> = parts.iter().map(Vector::as_coded).collect();
         let (values, max_id) = match coded.and_then(|parts| CodedVector::find_common_range(&parts))
         {
@@ -77,7 +64,7 @@ impl KeyIds {
             Some((base, max_offset)) => {
                 (KeyValues::Integers { base, max_offset, renumbering: None }, max_offset)
             }
-            None => index_strings(list_strings(&Vector::concat(parts)?)?, reservation)?,
+            None => index_strings(parts, reservation)?,
         };
         let null_id = if matches_nulls { max_id + 1 } else { 0 };
         Ok(Self { values, null_id, max_id: max_id.max(null_id) })
@@ -85,6 +72,7 @@ impl KeyIds {
 
     /// Returns the ID of each of `keys`, which have the type of the build side's.
     pub(super) fn find_ids(&self, keys: &Vector) -> Result<Vec<u64>> {
+        let keys = &replace_floats(keys)?;
         let mut ids = match &self.values {
             &KeyValues::Integers { base, max_offset, ref renumbering } => {
                 let offsets = compute_offsets(keys, base, max_offset)?;
@@ -93,18 +81,18 @@ impl KeyIds {
                     None => offsets,
                 }
             }
-            KeyValues::Strings { strings, ids_by_hash } => {
-                let probes = list_strings(keys)?;
+            KeyValues::Strings { strings, ids_by_hash, data_type } => {
+                let probes = list_strings(keys, data_type)?;
                 let candidates = ids_by_hash.find_rows(&hash_strings(&probes));
                 let ids = candidates.into_iter().enumerate().map(|(index, id)| {
                     let is_equal = id != 0 && strings.value(id as usize - 1) == probes.value(index);
                     if is_equal { id.into() } else { 0 }
                 });
                 match keys {
-                    Vector::Coded(keys) => {
-                        keys.codes.gather_from(&[0].into_iter().chain(ids).collect_vec())
+                    Vector::Coded(CodedVector { codes, values: Values::Strings(_), .. }) => {
+                        codes.gather_from(&[0].into_iter().chain(ids).collect_vec())
                     }
-                    Vector::Plain(_) => ids.collect(),
+                    _ => ids.collect(),
                 }
             }
         };
@@ -114,8 +102,8 @@ impl KeyIds {
             Vector::Coded(keys) => with_codes!(&keys.codes, |codes| {
                 codes.iter().positions(|&code| code == 0).for_each(|row| ids[row] = self.null_id);
             }),
-            Vector::Plain(keys) => (0..keys.len())
-                .filter(|&row| keys.is_null(row))
+            Vector::Plain(keys) => (keys.logical_nulls().iter().flatten())
+                .positions(|is_valid| !is_valid)
                 .for_each(|row| ids[row] = self.null_id),
         }
         Ok(ids)
@@ -126,7 +114,7 @@ impl KeyIds {
             KeyValues::Integers { renumbering, .. } => {
                 renumbering.as_ref().map_or(0, IntegerMap::get_memory_bytes)
             }
-            KeyValues::Strings { strings, ids_by_hash } => {
+            KeyValues::Strings { strings, ids_by_hash, .. } => {
                 strings.get_array_memory_size() + ids_by_hash.get_memory_bytes()
             }
         }
@@ -166,28 +154,63 @@ pub(super) fn widen_integers(array: &ArrayRef) -> Vec<i128> {
     }
 }
 
-/// Returns the entries of the dictionary of `keys` if it has one, and otherwise its rows.
-fn list_strings(keys: &Vector) -> Result<StringViewArray> {
+/// If `values` are floats, returns integers that compare as DataFusion compares those.
+pub(super) fn encode_floats(values: &ArrayRef) -> Option<ArrayRef> {
+    let apply_sign = |magnitude: i64, is_negative| if is_negative { -magnitude } else { magnitude };
+    Some(Arc::new(match values.data_type() {
+        DataType::Float32 => (values.as_primitive::<Float32Type>()).unary::<_, Int64Type>(|it| {
+            apply_sign(it.abs().to_bits().into(), it.is_sign_negative())
+        }),
+        DataType::Float64 => (values.as_primitive::<Float64Type>()).unary::<_, Int64Type>(|it| {
+            apply_sign(it.abs().to_bits() as i64, it.is_sign_negative())
+        }),
+        _ => return None,
+    }))
+}
+
+fn replace_floats(keys: &Vector) -> Result<Vector> {
+    let integers = match get_data_type(keys).is_floating() {
+        true => encode_floats(&keys.to_array()?),
+        false => None,
+    };
+    Ok(integers.map_or_else(|| keys.clone(), |integers| Vector::from_array(&integers)))
+}
+
+fn get_data_type(keys: &Vector) -> &DataType {
+    match keys {
+        Vector::Coded(keys) => &keys.data_type,
+        Vector::Plain(keys) => keys.data_type(),
+    }
+}
+
+/// Returns the entries of the dictionary of `keys` if it has one of strings, and otherwise its rows.
+fn list_strings(keys: &Vector, data_type: &DataType) -> Result<BinaryViewArray> {
     match keys {
         Vector::Coded(CodedVector { values: Values::Strings(strings), .. }) => {
-            Ok(strings.as_ref().slice(1, strings.len() - 1))
+            Ok(strings.as_ref().slice(1, strings.len() - 1).to_binary_view())
         }
-        Vector::Plain(array) if array.data_type().is_string() => {
-            Ok(cast(array, &DataType::Utf8View)?.as_string_view().clone())
-        }
-        _ => Err(create_fallback_error("a join key has no coded form")),
+        _ => encode_bytes(&keys.to_array()?, data_type),
     }
 }
 
 /// The hash is 0 only for NULL.
-fn hash_strings(strings: &StringViewArray) -> Vec<u64> {
-    strings.iter().map(|string| string.map_or(0, |it| xxh3_64(it.as_bytes()) | 1)).collect()
+fn hash_strings(strings: &BinaryViewArray) -> Vec<u64> {
+    strings.iter().map(|string| string.map_or(0, |it| xxh3_64(it) | 1)).collect()
 }
 
-fn index_strings(
-    strings: StringViewArray,
-    reservation: &MemoryReservation,
-) -> Result<(KeyValues, u64)> {
+fn index_strings(parts: &[Vector], reservation: &MemoryReservation) -> Result<(KeyValues, u64)> {
+    let data_type = get_data_type(&parts[0]).clone();
+    let strings = if data_type.is_string() {
+        list_strings(&Vector::concat(parts)?, &data_type)?
+    } else {
+        let encode_part = |part| {
+            check_preemption()?;
+            let strings = list_strings(part, &data_type)?;
+            reservation.try_grow(strings.get_array_memory_size()).map(|()| strings)
+        };
+        let parts: Vec<_> = parts.iter().map(encode_part).try_collect()?;
+        concat(&parts.iter().map(|part| part as _).collect_vec())?.as_binary_view().clone()
+    };
     let batches = (0..strings.len()).step_by(STRING_BATCH_SIZE).map(|start| {
         Ok(hash_strings(&strings.slice(start, STRING_BATCH_SIZE.min(strings.len() - start))))
     });
@@ -201,5 +224,5 @@ fn index_strings(
         return Err(create_fallback_error("two join keys have the same hash"));
     }
     let max_id = strings.len() as u64;
-    Ok((KeyValues::Strings { strings, ids_by_hash }, max_id))
+    Ok((KeyValues::Strings { strings, ids_by_hash, data_type }, max_id))
 }

@@ -3,12 +3,14 @@
 use std::hash::Hash;
 use std::sync::Arc;
 
-use arrow::array::{Array, AsArray, RecordBatch, new_null_array};
-use arrow::datatypes::SchemaRef;
+use arrow::array::{Array, AsArray, RecordBatch, UInt32Array, new_null_array};
+use arrow::compute::take;
+use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::{JoinType, Result};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::physical_expr::PhysicalExprRef;
+use datafusion::physical_plan::joins::utils::JoinFilter;
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use shoal_scan::{RowExpression, ScanContext};
@@ -16,8 +18,7 @@ use shoal_vector::{CodedVector, Values, Vector};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::index::{IndexOptions, RowIndex};
-use super::intervals::IntervalIndex;
-use super::key_ids::KeyIds;
+use super::intervals::Inequality;
 use super::source::{BuildPart, ScanSource};
 use crate::content_hash::hash_arrays;
 use crate::pipeline::JoinParts;
@@ -26,11 +27,13 @@ use crate::{BuildSide, check_preemption, create_fallback_error};
 
 /// A larger table is not cached, and gives its distinct strings no dictionary.
 const MAX_SMALL_ROW_COUNT: usize = 1 << 20;
-const MAX_ROW_COUNT: usize = 1 << 30;
-/// A batch that repeats a longer string needs a lower batch size, which DataFusion's join is given.
+pub(super) const MAX_ROW_COUNT: usize = 1 << 30;
+/// A batch that repeats a longer string needs a lower batch size.
 const MAX_STRING_BYTES: usize = 2048;
 /// DataFusion's nested loops cost less for each pair of rows.
 const MAX_KEYLESS_ROW_COUNT: usize = 2;
+/// Testing an inequality for fewer rows of a key costs less than sorting and searching them.
+const MIN_FREQUENT_KEY_ROW_COUNT: usize = 512;
 
 /// What a table holds of the rows of a build side. Its expressions refer to the columns of `schema`.
 pub(crate) struct TableSpec {
@@ -38,16 +41,16 @@ pub(crate) struct TableSpec {
     keys: Vec<RowExpression>,
     attributes: Vec<(RowExpression, Usage)>,
     options: IndexOptions,
-    /// The attributes that hold the lower and the upper value of each row, in a join on a range.
-    pub(super) interval_attributes: Option<[usize; 2]>,
+    pub(super) max_row_count: usize,
+    has_inequality: bool,
 }
 
 /// The rows of a build side, by their keys.
-pub struct JoinTable {
+pub(crate) struct JoinTable {
     pub(crate) index: RowIndex,
     /// The value of each attribute for each row number. Row 0 has that of a row of NULLs.
     pub(crate) attributes: Vec<Vector>,
-    pub(super) intervals: Option<IntervalIndex>,
+    pub(super) has_long_values: bool,
     pub(super) row_count: usize,
     /// Set if the table is cached. It determines the contents.
     pub(super) cache_key: Option<u128>,
@@ -58,21 +61,23 @@ impl TableSpec {
         let (schema, mut keys) = (join.build.schema(), Vec::new());
         for (build_key, probe_key) in join.keys {
             let data_type = build_key.data_type(&schema)?;
-            if data_type != probe_key.data_type(&join.probe.schema())?
-                || !KeyIds::supports_type(&data_type)
-            {
-                return Err(create_fallback_error("the type of a join key is not supported"));
+            if !data_type.equals_datatype(&probe_key.data_type(&join.probe.schema())?) {
+                return Err(create_fallback_error("the keys of a join differ in their types"));
             }
             keys.push(RowExpression::new(build_key, schema.fields())?);
         }
-        let tests_existence = matches!(join.join_type, JoinType::RightSemi | JoinType::RightAnti);
+        use JoinType::{RightAnti, RightMark, RightSemi};
+        let tests_existence = matches!(join.join_type, RightSemi | RightAnti | RightMark);
         let needs_rows = !tests_existence || join.filter.is_some();
+        let list_inequalities =
+            |filter: &JoinFilter| Inequality::find_all(filter, filter.expression());
         Ok(Self {
+            max_row_count: if keys.is_empty() { MAX_KEYLESS_ROW_COUNT } else { MAX_ROW_COUNT },
+            has_inequality: join.filter.is_some_and(|it| !list_inequalities(it).is_empty()),
             schema,
             keys,
             attributes: Vec::new(),
             options: IndexOptions { matches_nulls: join.matches_nulls, needs_rows },
-            interval_attributes: None,
         })
     }
 
@@ -82,10 +87,6 @@ impl TableSpec {
         expression: &PhysicalExprRef,
         usage: Usage,
     ) -> Result<usize> {
-        let data_type = expression.data_type(&self.schema)?;
-        if !data_type.is_primitive() && !KeyIds::supports_type(&data_type) {
-            return Err(create_fallback_error("the type of a build column is not supported"));
-        }
         self.attributes.push((RowExpression::new(expression, self.schema.fields())?, usage));
         Ok(self.attributes.len() - 1)
     }
@@ -111,7 +112,7 @@ impl TableSpec {
             let mut input = build.executable.execute(0, Arc::clone(context))?.fuse();
             let (mut batches, mut row_count) = (Vec::new(), 0);
             let batch_reservation = reservation.new_empty();
-            while row_count <= MAX_SMALL_ROW_COUNT.min(self.get_max_row_count())
+            while row_count <= MAX_SMALL_ROW_COUNT.min(self.max_row_count)
                 && let Some(batch) = input.try_next().await?
             {
                 row_count += batch.num_rows();
@@ -148,9 +149,15 @@ impl TableSpec {
         builder.finish(reservation)
     }
 
-    fn get_max_row_count(&self) -> usize {
-        let is_keyless = self.keys.is_empty() && self.interval_attributes.is_none();
-        if is_keyless { MAX_KEYLESS_ROW_COUNT } else { MAX_ROW_COUNT }
+    /// Fails if a fused stage must leave the join with `table` to [`super::BatchJoin`].
+    pub(crate) fn check_fusible(&self, table: &JoinTable) -> Result<()> {
+        if table.has_long_values {
+            Err(create_fallback_error("a build side has a long value"))
+        } else if self.has_inequality && table.has_frequent_keys() {
+            Err(create_fallback_error("an inequality needs an index"))
+        } else {
+            Ok(())
+        }
     }
 
     fn list_expressions(&self) -> impl Iterator<Item = &RowExpression> {
@@ -170,6 +177,10 @@ impl TableSpec {
 }
 
 impl JoinTable {
+    pub(super) fn has_frequent_keys(&self) -> bool {
+        self.index.measure_repetition() >= MIN_FREQUENT_KEY_ROW_COUNT
+    }
+
     pub(crate) fn get_memory_bytes(&self) -> usize {
         self.index.get_memory_bytes()
             + self.attributes.iter().map(Vector::get_memory_bytes).sum::<usize>()
@@ -207,7 +218,7 @@ impl<'a> TableBuilder<'a> {
     fn add_part(&mut self, part: &BuildPart) -> Result<()> {
         check_preemption()?;
         self.row_count += part.row_count;
-        if self.row_count > self.spec.get_max_row_count() {
+        if self.row_count > self.spec.max_row_count {
             return Err(create_fallback_error("a build side is large"));
         } else if part.row_count == 0 {
             return Ok(());
@@ -229,41 +240,38 @@ impl<'a> TableBuilder<'a> {
         let attributes = columns.zip(&spec.attributes).map(|(parts, (_, usage))| {
             check_preemption()?;
             let vector = Vector::concat(&parts)?;
-            if measure_longest_string(&vector) > Some(MAX_STRING_BYTES) {
-                return Err(create_fallback_error("a build side has a long string"));
-            }
-            Ok(match usage {
+            Result::<_>::Ok(match usage {
                 Usage::Value => vector,
                 Usage::GroupKey if row_count > MAX_SMALL_ROW_COUNT => vector.encode_group_key(),
                 Usage::GroupKey => vector.encode_strings().encode_group_key(),
             })
         });
         let attributes: Vec<_> = attributes.try_collect()?;
-        let intervals = spec.interval_attributes.map(|[lower, upper]| {
-            reservation.try_grow(IntervalIndex::MAX_BYTES_PER_ROW * row_count)?;
-            let (lower, upper) = (attributes[lower].to_array()?, attributes[upper].to_array()?);
-            Result::<_>::Ok(IntervalIndex::build([&lower, &upper]))
-        });
-        let intervals = intervals.transpose()?;
+        let has_long_values = attributes.iter().any(has_long_values);
         let index =
             RowIndex::build(spec.options, &self.columns, &self.part_lengths, &self.reservation)?;
-        let table = JoinTable { index, attributes, intervals, row_count, cache_key: None };
+        let table = JoinTable { index, attributes, has_long_values, row_count, cache_key: None };
         drop(self);
         reservation.try_grow(table.get_memory_bytes())?;
         Ok(table)
     }
 }
 
-fn measure_longest_string(vector: &Vector) -> Option<usize> {
-    let views = match vector {
-        Vector::Coded(CodedVector { values: Values::Strings(strings), .. }) => strings,
-        Vector::Coded(_) => return None,
-        Vector::Plain(array) => match array.as_string_opt::<i32>() {
-            Some(strings) => return strings.offsets().lengths().max(),
-            None => array.as_string_view_opt()?,
+/// Any nested or binary value counts as long.
+fn has_long_values(vector: &Vector) -> bool {
+    let longest_bytes = match vector {
+        Vector::Coded(CodedVector { values: Values::Strings(strings), .. }) => {
+            strings.lengths().max().map(|length| length as usize)
+        }
+        Vector::Coded(_) => None,
+        Vector::Plain(array) => match array.data_type() {
+            DataType::Utf8 => array.as_string::<i32>().offsets().lengths().max(),
+            DataType::Utf8View => array.as_string_view().lengths().max().map(|it| it as usize),
+            &DataType::FixedSizeBinary(length) => Some(length as usize),
+            other => return !other.is_primitive(),
         },
     };
-    views.lengths().max().map(|length| length as usize)
+    longest_bytes > Some(MAX_STRING_BYTES)
 }
 
 fn encode_batch(batch: &RecordBatch) -> BuildPart {
@@ -282,6 +290,14 @@ fn evaluate_part(expression: &RowExpression, part: &BuildPart) -> Result<Vector>
                 && strings.total_buffer_bytes_used() < strings.get_buffer_memory_size() =>
         {
             Vector::Plain(Arc::new(strings.gc()))
+        }
+        Vector::Plain(ref array) if let Some(bytes) = array.as_binary_view_opt() => {
+            Vector::Plain(Arc::new(bytes.gc()))
+        }
+        // Each buffer of a slice would count in full.
+        Vector::Plain(ref array) if array.as_string_view_opt().is_none() => {
+            let rows = UInt32Array::from_iter_values(0..part.row_count as u32);
+            Vector::Plain(take(array, &rows, None)?)
         }
         vector => vector,
     })

@@ -17,7 +17,7 @@ use super::key_ranges::restrict_key_ranges;
 use super::sampling::Density;
 use super::{Splitter, Subplan};
 use crate::analysis::{count_scanned_rows, count_splits, is_deterministic, list_operators};
-use crate::estimates::{estimate_row_bytes, estimate_scanned_bytes};
+use crate::estimates::estimate_scanned_bytes;
 use crate::operators::Exchange;
 use crate::stages::PlannedStage;
 use crate::{Fragment, JoinChoice, PlanRef};
@@ -89,7 +89,7 @@ impl Splitter<'_> {
             .min(self.options.replicated_scan_limit_bytes / 2);
         f64::min(
             shuffle_cost / (HASHED_ROW_COST * node_count as f64),
-            limit_bytes as f64 / estimate_row_bytes(&build.schema()),
+            limit_bytes as f64 / self.estimator.estimate_width(build),
         )
     }
 
@@ -217,7 +217,7 @@ impl Splitter<'_> {
             return FORCED_ROW_LIMIT;
         }
         self.compute_limit_bytes(join, side, factor) as f64
-            / estimate_row_bytes(&join.get_input(side).schema())
+            / self.estimator.estimate_width(join.get_input(side))
     }
 
     /// Computes the input on `side`, which is expected to be small. Returns `None` if it exceeds `row_limit`.

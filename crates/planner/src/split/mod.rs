@@ -79,6 +79,7 @@ pub use self::joined_tables::{
 };
 pub(crate) use self::null_aware_join::remove_null_awareness;
 pub(crate) use self::null_safe_keys::extract_null_safe_keys;
+pub(crate) use self::percentile_readers::pull_up_limit;
 pub use self::percentile_readers::{OrderStatistic, PercentileReaders};
 pub use self::scan_filters::ScanFilter;
 use self::top_per_key::RankLimit;

@@ -54,13 +54,16 @@ impl<'a> PercentileQuery<'a> {
     fn is_supported(&self) -> bool {
         let (function, schema) =
             (&self.aggregate.aggr_expr()[self.function_index], self.get_input().schema());
+        let keys = self.aggregate.group_expr().input_exprs();
         let is_ordered_natively =
             |kind: DataType| kind.is_primitive() && !matches!(kind, DataType::Interval(_));
         *self.aggregate.mode() == AggregateMode::Single
             && !self.aggregate.group_expr().has_grouping_set()
             && !has_order(self.get_input())
+            && self.aggregate.aggr_expr().iter().all(|function| function.order_bys().is_empty())
             && function.expressions()[0].data_type(&schema).is_ok_and(is_ordered_natively)
-            && can_route(&schema, &self.aggregate.group_expr().input_exprs(), &[])
+            && can_route(&schema, &keys, &[])
+            && keys.iter().all(|key| key.data_type(&schema).is_ok_and(|it| !it.is_floating()))
     }
 
     /// Returns the items of the functions other than the list.

@@ -12,6 +12,8 @@ use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{PhysicalExprRef, ScalarFunctionExpr};
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::limit::GlobalLimitExec;
+use datafusion::physical_plan::projection::ProjectionExec;
 use itertools::Itertools;
 use shoal_vector::has_integer_form;
 
@@ -21,6 +23,7 @@ use super::columns::{
 use crate::PlanRef;
 use crate::analysis::{has_limit, has_volatile_expression, is_order_independent};
 use crate::operators::{Concat, OperatorExec};
+use crate::ordering::{has_order, rebuild_plan};
 use crate::skew::Percentile;
 
 /// Merging more operators into one expression could make it exponentially large.
@@ -70,12 +73,13 @@ impl<'a> PercentileReaders<'a> {
             let function = column
                 .checked_sub(aggregate.group_expr().num_group_exprs())
                 .and_then(|index| functions.get(index));
-            function.is_some_and(|it| it.fun().name() == "array_agg" && !it.is_distinct())
+            function.is_some_and(|it| {
+                it.fun().name() == "array_agg" && !it.is_distinct() && it.order_bys().is_empty()
+            })
         };
         let column_count = plan.schema().fields().len();
         let is_candidate = (0..column_count).any(is_list)
             && operators.len() <= MAX_OPERATOR_COUNT
-            && functions.iter().all(|function| function.order_bys().is_empty())
             && !operators
                 .iter()
                 .chain([&plan])
@@ -139,6 +143,25 @@ impl<'a> PercentileReaders<'a> {
         }
         Ok(OperatorExec::create_plan(Concat, vec![project_expressions(plan, expressions)?], schema))
     }
+}
+
+/// Returns `plan`, with its limit on top if it is a projection of percentiles above a limit.
+pub(crate) fn pull_up_limit(plan: PlanRef) -> Result<PlanRef> {
+    let limited = plan.downcast_ref::<ProjectionExec>().map(ProjectionExec::input);
+    let Some(limited) = limited.filter(|it| has_limit(it) && !has_order(it)) else {
+        return Ok(plan);
+    };
+    let (input, skip) = match limited.downcast_ref::<GlobalLimitExec>() {
+        Some(limit) => (Some(Arc::clone(limit.input())), limit.skip()),
+        None => (limited.is::<FilterExec>().then(|| limited.with_fetch(None)).flatten(), 0),
+    };
+    let projection = input.map(|input| rebuild_plan(&plan, vec![input])).transpose()?;
+    let has_percentiles =
+        |it: &PlanRef| PercentileReaders::from_plan(it, usize::MAX, |_| false).is_some();
+    Ok(match projection.filter(has_percentiles) {
+        Some(projection) => Arc::new(GlobalLimitExec::new(projection, skip, limited.fetch())),
+        None => plan,
+    })
 }
 
 /// Makes the percentile `call` read `new_column` instead of `list_column`, and the fraction after it.

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use datafusion::common::{HashSet, Result};
+use datafusion::common::{HashSet, Result, ScalarValue};
+use datafusion::logical_expr::Operator::Plus;
+use datafusion::physical_expr::expressions::{BinaryExpr, lit};
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{PhysicalExprRef, PhysicalSortExpr};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
@@ -67,11 +69,24 @@ impl Splitter<'_> {
         keys: &[PhysicalExprRef],
         order: &[PhysicalSortExpr],
     ) -> Layout {
+        let schema = columns.get_input().schema();
+        // Equal keys must have equal bytes. Adding zero turns -0.0 into 0.0.
+        let add_key = |key: &PhysicalExprRef| match key.data_type(&schema) {
+            Ok(kind)
+                if kind.is_floating()
+                    && let Ok(zero) = ScalarValue::new_zero(&kind) =>
+            {
+                columns
+                    .add_column(&(Arc::new(BinaryExpr::new(Arc::clone(key), Plus, lit(zero))) as _))
+            }
+            _ => columns.add_column(key),
+        };
+        let key_columns = keys.iter().map(add_key).collect();
         let routed_by = keys.iter().chain(order.iter().map(|key| &key.expr));
         Layout {
             column_count: columns.get_input().schema().fields().len(),
             spread: list_independent_columns(columns.get_input(), routed_by),
-            keys: keys.iter().map(|key| columns.add_column(key)).collect(),
+            keys: key_columns,
             order: columns.add_sort_columns(order),
             bucket_count: self.bucket_count,
         }
@@ -253,22 +268,31 @@ pub(super) fn extend_schema(schema: &Schema, kept_count: usize, appended: &[Fiel
     Arc::new(Schema::new_with_metadata(fields, schema.metadata().clone()))
 }
 
-/// Returns whether cells can be chosen by these columns. Equal keys must have equal bytes, which
-/// the two zeros of a float do not.
+/// Returns whether cells can be chosen by these columns.
 pub(super) fn can_route(
     schema: &Schema,
     keys: &[PhysicalExprRef],
     order: &[PhysicalSortExpr],
 ) -> bool {
-    let has_type = |expression: &PhysicalExprRef, is_allowed: fn(&DataType) -> bool| {
-        let is_flat = |kind: &DataType| {
-            !kind.is_nested() && !matches!(kind, DataType::Dictionary(..) | DataType::Null)
-        };
-        !is_volatile(expression)
-            && expression.data_type(schema).is_ok_and(|kind| is_flat(&kind) && is_allowed(&kind))
-    };
-    keys.iter().all(|key| has_type(key, |kind| !kind.is_floating()))
-        && order.iter().all(|key| has_type(&key.expr, |_| true))
+    let mut expressions = keys.iter().chain(order.iter().map(|key| &key.expr));
+    expressions.all(|it| !is_volatile(it) && it.data_type(schema).is_ok_and(|it| is_flat(&it)))
+}
+
+/// Like [`can_route`], for the keys of a join, which may also be arrays and rows without floats.
+pub(super) fn can_route_join(schema: &Schema, keys: &[PhysicalExprRef]) -> bool {
+    fn is_exact(kind: &DataType) -> bool {
+        match kind {
+            DataType::List(element) => is_exact(element.data_type()),
+            DataType::Struct(fields) => fields.iter().all(|field| is_exact(field.data_type())),
+            _ => is_flat(kind) && !kind.is_floating(),
+        }
+    }
+    let is_supported = |kind: DataType| is_flat(&kind) || is_exact(&kind);
+    keys.iter().all(|key| !is_volatile(key) && key.data_type(schema).is_ok_and(is_supported))
+}
+
+fn is_flat(kind: &DataType) -> bool {
+    !kind.is_nested() && !matches!(kind, DataType::Dictionary(..) | DataType::Null)
 }
 
 /// Returns the columns of `input` that are likely to vary among rows with equal `keys`. Text is often

@@ -14,7 +14,7 @@ use super::columns::{ComputedColumns, create_column, select_columns};
 use super::distribution::{Distribution, get_key_columns};
 use super::grouping::is_partial_aggregate;
 use super::join::{Join, SIDES};
-use super::sampling::{Density, RoutedInput, append_route, can_route};
+use super::sampling::{Density, RoutedInput, append_route, can_route_join};
 use super::{Splitter, Subplan};
 use crate::PlanRef;
 use crate::analysis::is_deterministic;
@@ -32,7 +32,7 @@ impl Splitter<'_> {
         !input.is_single()
             && !join.plan.children().into_iter().any(is_partial_aggregate)
             && input.distribution.find_hashed_subset(&keys).is_none()
-            && can_route(&input.plan.schema(), &keys, &[])
+            && can_route_join(&input.plan.schema(), &keys)
             && self.should_handle_skew(join.get_input(larger))
     }
 

@@ -11,6 +11,7 @@ use itertools::Itertools;
 use super::Subplan;
 use super::columns::{ComputedColumns, create_column, list_read_columns, substitute_columns};
 use super::distribution::Distribution;
+use super::percentile_readers::PercentileReaders;
 use crate::PlanRef;
 use crate::analysis::has_volatile_expression;
 use crate::ordering::sort_plan;
@@ -26,6 +27,8 @@ pub(super) fn select_top_rows(input: &Subplan, sort: &SortExec) -> Result<PlanRe
         !matches!(input.distribution, Distribution::Scan(_))
             && projection.expr().iter().enumerate().any(is_deferred)
             && !has_volatile_expression(&input.plan)
+            // The lists of percentiles can spill only directly below their readers.
+            && PercentileReaders::from_plan(&input.plan, usize::MAX, |_| false).is_none()
     }) else {
         return Ok(sort_plan(Arc::clone(&input.plan), sort.expr().clone(), sort.fetch()));
     };

@@ -63,6 +63,7 @@ impl WindowReach {
             ranks.pass_operator(operator, index == 0)?;
         }
         let is_supported = get_column_index(key) == Some(key_index)
+            && !schema.field(key_index).data_type().is_floating()
             && (order_type.is_signed_integer()
                 || matches!(order_type, DataType::Date32 | DataType::Timestamp(..)))
             && ranks.columns.is_empty()

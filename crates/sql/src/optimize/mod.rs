@@ -9,6 +9,7 @@ mod full_joins;
 mod function_rule;
 pub(crate) mod guards;
 mod pattern_tests;
+mod percentiles;
 pub(crate) mod plans;
 pub(crate) mod rules;
 mod scalar_joins;

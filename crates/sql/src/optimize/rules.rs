@@ -57,6 +57,7 @@ use super::guards::sanity_check::WrapPlan;
 use super::guards::simplified_types::simplify_expressions;
 use super::guards::sorts::PlaceSorts;
 use super::pattern_tests::BoundPatternTests;
+use super::percentiles::push_down_percentiles;
 use super::scalar_joins::convert_scalar_joins;
 use super::shared_ctes::filter_shared_cte;
 use super::type_check::add_type_check;
@@ -108,6 +109,7 @@ pub(crate) fn create_logical_rules() -> Vec<LogicalRule> {
         create_rule("split_unmatched_full_joins", Some(BottomUp), split_unmatched_full_join),
         Arc::new(EliminateAggregateDistinct::new()),
         Arc::new(EliminateGroupByConstant::new()),
+        FunctionRule::create("push_down_percentiles", Some(BottomUp), push_down_percentiles),
         guard_rule(CommonSubexprEliminate::new(), merge_subexpressions),
         Arc::clone(&dependency_rule),
         Arc::new(OptimizeProjections::new()),

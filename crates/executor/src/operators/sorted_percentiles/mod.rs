@@ -14,6 +14,7 @@ use arrow::array::{ArrayRef, ListArray, RecordBatch, new_empty_array};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::Result;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::execution::TaskContext;
 use datafusion::physical_plan::aggregates::{
     AggregateExec, AggregateInputMode, AggregateMode, AggregateOutputMode,
@@ -55,6 +56,11 @@ pub(crate) fn find_percentiles(plan: &PlanRef) -> Option<PercentileReaders<'_>> 
         && readers.plan.properties().output_ordering().is_none()
         && readers.calls.iter().all(|it| !get_element_field(&schema, it.0).data_type().is_nested());
     is_supported.then_some(readers)
+}
+
+/// Returns whether [`find_percentiles`] accepts any operator of `plan`.
+pub(crate) fn has_percentiles(plan: &PlanRef) -> bool {
+    plan.exists(|operator| Ok(find_percentiles(operator).is_some())).unwrap_or(false)
 }
 
 impl SortedPercentiles {

@@ -51,18 +51,24 @@ pub(super) fn filter_before_lateral_join(plan: LogicalPlan) -> Result<LogicalPla
     add_filter(LogicalPlan::Join(Join { left, ..join.clone() }), above)
 }
 
-/// Repeats a `LIMIT` on the left input of a lateral left join, each row of which is in the result. The
-/// optimiser could not do so for the domain.
-pub(super) fn limit_before_lateral_join(plan: LogicalPlan) -> Result<LogicalPlan> {
-    if let LogicalPlan::Limit(limit) = &plan
-        && let Some(fetch) = limit.fetch.as_deref().and_then(evaluate_integer)
-        && let Some(skip) = limit.skip.as_deref().map_or(Some(0), evaluate_integer)
-        && let Some((fetch, skip)) = u16::try_from(fetch).ok().zip(u16::try_from(skip).ok())
-        && let Some(input) = limit_left_input(&limit.input, usize::from(fetch) + usize::from(skip))?
-    {
-        return Ok(LogicalPlan::Limit(Limit { input: Arc::new(input), ..limit.clone() }));
+impl Unnester {
+    /// Repeats a `LIMIT` on the left input of a lateral left join, each row of which is in the result. The
+    /// optimiser could not do so for the domain. For other joins, see [`Self::try_first_rows`].
+    pub(super) fn limit_before_lateral_join(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        if let LogicalPlan::Limit(limit) = &plan
+            && let Some(fetch) = limit.fetch.as_deref().and_then(evaluate_integer)
+            && let Some(skip) = limit.skip.as_deref().map_or(Some(0), evaluate_integer)
+            && let Some((fetch, skip)) = u16::try_from(fetch).ok().zip(u16::try_from(skip).ok())
+        {
+            let row_count = usize::from(fetch) + usize::from(skip);
+            if let Some(input) = limit_left_input(&limit.input, row_count)? {
+                return Ok(LogicalPlan::Limit(Limit { input: Arc::new(input), ..limit.clone() }));
+            } else if let Some(rewritten) = self.try_first_rows(limit, row_count)? {
+                return Ok(rewritten);
+            }
+        }
+        Ok(plan)
     }
-    Ok(plan)
 }
 
 fn limit_left_input(plan: &LogicalPlan, row_count: usize) -> Result<Option<LogicalPlan>> {

@@ -12,6 +12,7 @@
 //! | [`domain`] | Computes the distinct values of the parameters, where that plan needs them |
 //! | [`outer_rows`] | Joins such plans to the outer rows |
 //! | [`expressions`], [`lateral`] | Choose the joins for each kind of subquery |
+//! | [`first_rows`] | Tries a lateral subquery below a `LIMIT` on a few outer rows first |
 //! | [`case_guards`] | Restricts a subquery in `CASE` to the rows that reach it |
 //! | [`candidates`] | Removes the rows that cannot change the result of `EXISTS`, `IN`, `ANY` or `ALL` |
 //!
@@ -23,6 +24,7 @@ mod ctes;
 mod decorrelation;
 mod domain;
 mod expressions;
+mod first_rows;
 mod lateral;
 mod outer_rows;
 mod references;
@@ -38,7 +40,7 @@ use datafusion::logical_expr::{Distinct, Expr, Filter, Join, JoinType, LogicalPl
 use shoal_core::ErrorKind;
 
 pub(crate) use self::lateral::convert_values;
-use self::lateral::{filter_before_lateral_join, is_lateral, limit_before_lateral_join};
+use self::lateral::{filter_before_lateral_join, is_lateral};
 use self::outer_rows::OuterRows;
 use self::references::check_resolved;
 pub(crate) use self::references::is_correlated;
@@ -103,7 +105,7 @@ impl Unnester {
     /// Unnests all subqueries of `plan`, which itself is not correlated.
     fn unnest_plan(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
         check_deadline()?;
-        grow_stack(|| match filter_before_lateral_join(limit_before_lateral_join(plan)?)? {
+        grow_stack(|| match filter_before_lateral_join(self.limit_before_lateral_join(plan)?)? {
             LogicalPlan::Subquery(it) => self.unnest_plan(Arc::unwrap_or_clone(it.subquery)),
             LogicalPlan::Join(mut join) if is_lateral(&join)? => {
                 join.left = Arc::new(self.unnest_plan(Arc::unwrap_or_clone(join.left))?);

@@ -167,7 +167,7 @@ impl<'a> OuterRows<'a> {
 }
 
 /// Returns whether `plan` is small, and returns the same rows whenever it is evaluated.
-fn can_copy(plan: &LogicalPlan) -> bool {
+pub(super) fn can_copy(plan: &LogicalPlan) -> bool {
     let mut operator_count = 0;
     !any_operator(plan, |operator| {
         operator_count += 1;
