@@ -19,14 +19,17 @@ from functools import partial
 from pathlib import Path
 
 from shoal_careless.environment import LAKE_PATH
+from shoal_careless.large_statements import create_statements, format_namespace
+from shoal_careless.large_tables import write_tables
 from shoal_careless.queries import QUERIES, Query
 from shoal_careless.reference import list_wrong_answers
 from shoal_careless.series import PROFILE_FILE, Series, run_series
+from shoal_careless.tables import write_freight_tables, write_lake
 from shoal_check.evidence import save_evidence
 
 MAX_SLOWDOWN = 1.5
 MAX_PRINTED_VIOLATIONS = 30
-#: It exists once the lake is complete.
+#: It exists once the lake is complete, and has the value of `--scale`.
 LAKE_MARKER_FILE = "lake-complete"
 
 
@@ -42,7 +45,11 @@ def parse_arguments() -> argparse.Namespace:
     add("--single-seconds", type=float, help="the same if it runs alone [default: --seconds]")
     add("--baseline-seconds", type=float, default=60, help="the time without careless queries")
     add("--at-once", type=int, nargs="+", default=[1, 20], help="the sizes of the trials")
-    add("--queries", nargs="+", choices=[query.name for query in QUERIES], metavar="NAME")
+    names = [query.name for query in QUERIES + create_statements(1)]
+    add("--queries", nargs="+", choices=names, metavar="NAME")
+    add(
+        "--scale", type=int, help="run the large statements instead, at this multiple of their size"
+    )
     add("--clusters", type=int, default=1, help="divide the trials among this many clusters")
     add("--pin", action="store_true", help="give each node --threads cores of its own")
     arguments = parser.parse_args()
@@ -53,14 +60,19 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def prepare_root(root: Path) -> None:
-    if not (root / LAKE_MARKER_FILE).exists():
-        # Only this needs PyArrow and pyiceberg.
-        from shoal_careless.tables import write_lake
-
-        shutil.rmtree(root / LAKE_PATH / "shapes", ignore_errors=True)
-        write_lake(root)
-        (root / LAKE_MARKER_FILE).touch()
+def prepare_root(root: Path, scale: int | None) -> None:
+    marker, label = root / LAKE_MARKER_FILE, str(scale or "")
+    if not marker.exists():
+        directory = root / LAKE_PATH / (format_namespace(scale) if scale else "shapes")
+        shutil.rmtree(directory, ignore_errors=True)
+        if scale:
+            write_freight_tables(root, "--shipments=300000", "--days=12")
+            write_tables(directory, scale)
+        else:
+            write_lake(root)
+        marker.write_text(label)
+    elif marker.read_text() != label:
+        sys.exit(f"--root {root} has the tables of another --scale")
     (root / PROFILE_FILE).unlink(missing_ok=True)
 
 
@@ -79,7 +91,8 @@ def assign_cores(arguments: argparse.Namespace) -> list[list[int]]:
 
 
 def run_clusters(arguments: argparse.Namespace) -> list[Series]:
-    queries = [it for it in QUERIES if not arguments.queries or it.name in arguments.queries]
+    queries = create_statements(arguments.scale) if arguments.scale else QUERIES
+    queries = [it for it in queries if not arguments.queries or it.name in arguments.queries]
     groups = [group for size in arguments.at_once for group in create_groups(queries, size)]
     parts = [groups[index :: arguments.clusters] for index in range(arguments.clusters)]
     all_cores = os.sched_getaffinity(0)
@@ -97,7 +110,7 @@ def main() -> int:
     arguments = parse_arguments()
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
-    prepare_root(arguments.root)
+    prepare_root(arguments.root, arguments.scale)
     all_series = run_clusters(arguments)
 
     latencies: defaultdict[str, list[float]] = defaultdict(list)

@@ -5,8 +5,9 @@ import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, replace
 from functools import cache
+from pathlib import Path
 
 import psycopg
 from psycopg.errors import Diagnostic
@@ -27,7 +28,9 @@ class Session:
     #: Otherwise the client sends a cancel request.
     has_statement_timeout: bool
     #: The IDs of the queries that were accepted and then failed.
-    failed_query_ids: list[str] = field(default_factory=list)
+    failed_query_ids: list[str]
+    http_url: str
+    lake_directory: Path
 
     def open_connection(self) -> psycopg.Connection:
         timeout_millis = int(1000 * self.timeout_seconds) if self.has_statement_timeout else 0
@@ -82,7 +85,7 @@ def _submit_and_disconnect(session: Session, sql: str) -> str:
 
 def abandon_query(session: Session, sql: str) -> PGresult:
     """Disconnect, and read the outcome once the statement timeout has ended the query."""
-    reattach_sql = _submit_and_disconnect(Session(session.dsn, session.timeout_seconds, True), sql)
+    reattach_sql = _submit_and_disconnect(replace(session, has_statement_timeout=True), sql)
     time.sleep(session.timeout_seconds)
     return session.run_query(reattach_sql)
 

@@ -24,6 +24,7 @@ LEDGER_BUCKET = "careless-ledger"
 @dataclass(frozen=True)
 class WatchedCluster(Cluster):
     ledger_directory: Path
+    lake_directory: Path
 
     def list_pids(self) -> list[int]:
         return [node["pid"] for node in self.nodes]
@@ -68,7 +69,9 @@ def run_watched_cluster(
             node_arguments=node_arguments,
         ) as started,
     ):
-        cluster = WatchedCluster(started.process, started.nodes, Path(ledger_directory))
+        cluster = WatchedCluster(
+            started.process, started.nodes, Path(ledger_directory), root / LAKE_PATH
+        )
         with enforce_memory_limit(cluster.list_pids(), memory_mib << 20):
             yield cluster
 

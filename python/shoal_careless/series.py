@@ -33,7 +33,7 @@ def run_series(
         node_count=arguments.nodes,
         thread_count=arguments.threads,
         memory_mib=arguments.memory_mib,
-        node_arguments=["--result-limit", arguments.result_limit],
+        node_arguments=["--result-limit", arguments.result_limit, "--allow-writes"],
     ) as cluster:
         for index, pid in enumerate(cluster.list_pids() if cores else []):
             pin_process(pid, cores[index * arguments.threads :][: arguments.threads])

@@ -20,10 +20,14 @@ DELETE_FILE_COUNT = 300
 KEYS_PER_DELETE_FILE = 100_000
 
 
+def write_freight_tables(root: Path, *arguments: str) -> None:
+    command = [str(get_binary_directory() / "shoal-bench"), "generate", "--files-per-day=4"]
+    subprocess.run([*command, f"--lake={root / LAKE_PATH}", *arguments], check=True)
+
+
 def write_lake(root: Path) -> None:
     """Write all tables to `root / LAKE_PATH`."""
-    command = [str(get_binary_directory() / "shoal-bench"), "generate", "--files-per-day=4"]
-    subprocess.run([*command, f"--lake={root / LAKE_PATH}"], check=True)
+    write_freight_tables(root)
     _write_parquet_directories(root / LAKE_PATH / "shapes")
     with run_store(root) as environment:
         _write_iceberg_tables(environment)

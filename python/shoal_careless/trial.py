@@ -61,9 +61,17 @@ def run_trial(cluster: WatchedCluster, queries: Sequence[Query], timeout_seconds
     end_times = []
 
     def run_query(index: int, query: Query) -> Outcome:
-        dsn = cluster.get_dsn(index % len(cluster.nodes), f"careless{index % 5}")
+        node_index = index % len(cluster.nodes)
+        dsn = cluster.get_dsn(node_index, f"careless{index % 5}")
         has_statement_timeout = crc32(query.name.encode()) % 2 == 0
-        session = Session(dsn, timeout_seconds, has_statement_timeout, failed_query_ids)
+        session = Session(
+            dsn,
+            timeout_seconds,
+            has_statement_timeout,
+            failed_query_ids,
+            cluster.get_http_url(node_index),
+            cluster.lake_directory,
+        )
         start = time.monotonic()
         try:
             result = query.client(session, query.sql)
