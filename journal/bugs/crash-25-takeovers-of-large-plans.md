@@ -13,5 +13,9 @@ may take the query. A node decodes one graph at a time.
 
 **Cost.** The wait counts towards the takeover timeout.
 
-**Open.** The memory guard still stops such a query in some runs. A sixth of the limit did not remove that: 4 of 8 runs failed, one with a peak
-of 522 MiB (debug build). `test_resumed_plan_within_its_share_runs_within_the_memory_limit` is a strict expected failure for the same cause.
+**Second fix.** The memory guard still stopped such a query in some runs, also with a sixth of the limit (4 of 8 runs). A takeover counted only the encoded plan, but a node that
+runs it holds its constants twice more: as protobuf, and in its operators. They now count three times, and a node defers a plan that needs over half of its limit even if it has no other.
+The copies themselves remain.
+
+The expected failure demanded that a node of 512 MiB run a plan of 120 MiB, which peaks at 784 MiB and which such a node could not have planned.
+`test_plan_that_a_node_cannot_run_is_left_to_a_larger_node` replaces it. The cost: fewer large plans resume at once, and without a larger node such a query ends at its takeover timeout.

@@ -11,7 +11,7 @@ directories without weighing them. A listing that exceeded its cache was dropped
 - `IndexMemory` counts Delta's chunks and the directories from their first page or batch until their last use. Caches give way first, and then the load fails.
 - Chunks have the same boundaries in every version, so equal ones are shared by a digest of their content.
 - A load that reads over 512 KiB of a log needs a permit. Without a free one it stops, and starts again once it has one.
-- The files of a directory share equal schemas, and its cache keeps even a table that exceeds it.
+- A directory's distinct schemas are counted, and its cache keeps even a table that exceeds it.
 - Not only [first loads](m4-first-loads.md) continue after their query: so do the load of a large commit, time travel, and Iceberg manifests from 256 KiB.
 
 **Rejected.** Waiting for the permit on the replay's thread: reads of a local disk need threads of the same pool. A share of the decode budget: a stalled log would block Iceberg's tables.

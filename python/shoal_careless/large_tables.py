@@ -27,7 +27,7 @@ def write_tables(directory: Path, scale: int) -> None:
     _write_links(directory / "tenants", pa.table({"tenant": indexes % 10 * 0.5}), scale)
     _write_links(directory / "files", pa.table({"id": [1]}), 60_000 * scale)
     indexes = np.arange(1_500_000 * scale)
-    texts = pc.utf8_lpad(pa.array(indexes).cast("string"), 60, "0")
+    texts = pc.utf8_lpad(pa.array(indexes).cast("large_string"), 60, "0")
     networks = {"low": indexes * 256, "high": indexes * 256 + 255, "owner": texts}
     _write_links(directory / "networks", pa.table(networks), 1)
     _write_delta_tables(directory, 10 * scale)

@@ -3,6 +3,7 @@
 import csv
 import io
 import json
+import time
 from base64 import b64encode
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -16,7 +17,8 @@ import pytest
 import requests
 from adbc_driver_flightsql import dbapi
 
-from memory.test_memory_limits import MIB, PREFIX, read_peak_bytes
+from memory.test_memory_limits import MIB, PREFIX
+from memory.test_request_memory import measure_memory_mib
 from shoal_careless.watchdog import reset_peak_bytes
 from support.local_nodes import LocalNodes, connect_postgres, submit_query
 from support.nodes import TIMEOUT_SECONDS
@@ -35,11 +37,10 @@ LARGE_ROWS = {
 }
 
 
-@pytest.fixture(scope="module")
-def nodes(binary_directory, tmp_path_factory) -> Iterator[LocalNodes]:
-    directory = tmp_path_factory.mktemp("encoding")
-    with LocalNodes(binary_directory, directory, memory_limit="512MiB") as nodes:
-        nodes.write_table("db.large", LARGE_ROWS)
+@pytest.fixture
+def nodes(binary_directory, tmp_path) -> Iterator[LocalNodes]:
+    """Each test has a new node, because free memory that a node has kept would hide its growth."""
+    with LocalNodes(binary_directory, tmp_path, memory_limit="512MiB") as nodes:
         nodes.start_node("--flight-listen=127.0.0.1:0", prefix=PREFIX)
         yield nodes
 
@@ -51,10 +52,15 @@ def node(nodes) -> dict:
 
 @contextmanager
 def limit_growth(node: dict, max_mib: int) -> Iterator[None]:
+    """The pages of the program that the node first runs meanwhile do not count."""
+
+    def measure_peak_mib() -> int:
+        return measure_memory_mib(node, "VmHWM") - measure_memory_mib(node, "RssFile")
+
     reset_peak_bytes(node["pid"])
-    start_bytes = read_peak_bytes(node)
+    start_mib = measure_peak_mib()
     yield
-    assert read_peak_bytes(node) - start_bytes < max_mib * MIB
+    assert measure_peak_mib() - start_mib < max_mib
 
 
 def open_download(node: dict, query_id: str, media_type: str) -> requests.Response:
@@ -72,7 +78,8 @@ def list_pages(node: dict, sql: str) -> Iterator[requests.Response]:
         yield (response := requests.get(url, **options))
 
 
-def test_large_values_are_exact_in_every_format(node):
+def test_large_values_are_exact_in_every_format(nodes, node):
+    nodes.write_table("db.large", LARGE_ROWS)
     sql, expected = (
         "SELECT * FROM db.large ORDER BY id",
         list(zip(*LARGE_ROWS.values(), strict=True)),
@@ -165,8 +172,8 @@ def test_parquet_download_of_several_row_groups_has_all_rows(node):
 @pytest.mark.parametrize(
     ("column_type", "data", "expression", "expected"),
     [
-        ("integer[]", b"{}\n{7}\n" * 150_000, "sum(cardinality(c))", 150_000),
-        ("integer[]", b"{" + b"1," * 1_000_000 + b"7}\n", "sum(c[1000001])", 7),
+        ("integer[]", b"{}\n{7}\n" * 250_000, "sum(cardinality(c))", 250_000),
+        ("integer[]", b"{" + b"1," * 2_500_000 + b"7}\n", "sum(c[2500001])", 7),
         ("numeric", b"1\n" * 1_500_000, "count(c)", 1_500_000),
     ],
     ids=["short_arrays", "long_array", "short_numbers"],
@@ -174,7 +181,7 @@ def test_parquet_download_of_several_row_groups_has_all_rows(node):
 def test_copy_converts_few_values_at_a_time(node, column_type, data, expression, expected):
     with connect_postgres(node) as connection:
         connection.execute(f"CREATE TEMP TABLE t (c {column_type})")
-        with limit_growth(node, 100), connection.cursor().copy("COPY t FROM STDIN") as copy:
+        with limit_growth(node, 150), connection.cursor().copy("COPY t FROM STDIN") as copy:
             copy.write(data)
         assert connection.execute(f"SELECT {expression} FROM t").fetchall() == [(expected,)]
 
@@ -190,12 +197,47 @@ def test_copy_reports_the_line_of_an_error_after_full_batches(node):
 
 
 def test_flight_ingest_expands_the_elements_of_few_rows_at_a_time(node):
-    words = pa.DictionaryArray.from_arrays(np.zeros(12_000_000, np.int8), ["a"])
+    words = pa.DictionaryArray.from_arrays(np.zeros(15_000_000, np.int8), ["a"])
     rows = pa.table({"words": pa.ListArray.from_arrays(np.arange(0, len(words) + 1, 1000), words)})
     options = {"adbc.flight.sql.rpc.with_cookie_middleware": "true"}
     with (
         dbapi.connect(f"grpc://{node['flight']}", options, autocommit=True) as connection,
         connection.cursor() as cursor,
-        limit_growth(node, 100),
+        limit_growth(node, 180),
     ):
         assert cursor.adbc_ingest("t", rows, temporary=True) == rows.num_rows
+
+
+def test_array_parameter_is_bound_in_parts(node):
+    array = "{" + ",".join(map(str, range(0, 7_000_000, 7))) + "}"
+    rows = "(VALUES (0::bigint), (1), (1400000), (6999993), (7000000)) AS t (n)"
+    with connect_postgres(node) as connection, limit_growth(node, 300):
+        sql = f"SELECT n FROM {rows} WHERE n = ANY(%s) ORDER BY 1"
+        assert connection.execute(sql, [array]).fetchall() == [(0,), (1400000,), (6999993,)]
+
+
+def test_parts_of_a_long_array_may_differ(node):
+    for key, element_type, last_element, expected in [
+        ("n", "bigint", "NULL", [True, None]),
+        ("n", "bigint", 1 << 40, [True, False]),
+        ("n", "numeric", 20000.5, [True, False]),
+        ("n::text", "text", 20000, [True, True]),
+        ("n::real", "real", 20000, [True, True]),
+    ]:
+        array = "{" + ",".join(map(str, [*range(10_000), last_element])) + "}"
+        sql = f"SELECT {key} = ANY(%s::{element_type}[]) FROM (VALUES (9999), (20000)) t (n)"
+        with connect_postgres(node) as connection:
+            assert [it[0] for it in connection.execute(f"{sql} ORDER BY n", [array])] == expected
+
+
+def test_refused_ingest_reports_its_cause_to_a_client_that_is_still_sending(node):
+    # ADBC reports the failed write of a dictionary instead of the reply.
+    batches = [pa.record_batch({"kind": pa.array([it]).dictionary_encode()}) for it in "abc"]
+    delayed_batches = (time.sleep(0.3) or it for it in batches)
+    rows = pa.RecordBatchReader.from_batches(batches[0].schema, delayed_batches)
+    with (
+        dbapi.connect(f"grpc://{node['flight']}", autocommit=True) as connection,
+        connection.cursor() as cursor,
+        pytest.raises(dbapi.Error, match="25006"),
+    ):
+        cursor.adbc_ingest("absent", rows, "append", db_schema_name="db")

@@ -106,11 +106,13 @@ def test_later_replay_continues_after_its_query_has_timed_out(nodes, source):
     assert get_metric(node, INDEXED_FILES) - indexed_count < 2 * FILE_COUNT
 
 
-def test_files_of_a_wide_directory_share_their_schema(nodes):
-    node, columns = nodes.nodes[0], {f"{'c' * 2000}{it}": [1] for it in range(50)}
-    nodes.write_table("db.wide", columns | {"id": [1]})
-    file = nodes.directory / "warehouse/db/wide/0.parquet"
-    for index in range(1, 2500):
+def test_directory_that_exceeds_its_cache_is_kept(nodes):
+    node, file_count = nodes.nodes[0], 4000
+    nodes.write_table(name := "db.t." + ".".join(["d" * 250] * 12), {"id": [1]})
+    file = nodes.directory.joinpath("warehouse", *name.split("."), "0.parquet")
+    for index in range(1, file_count):
         file.with_name(f"{index}.parquet").hardlink_to(file)
-    with limit_growth(node, 150):
-        assert run_query(node, "SELECT id FROM db.wide LIMIT 0") == []
+    assert run_query(node, "SELECT id FROM db.t LIMIT 0") == []
+    request_count = get_metric(node, "shoal_storage_requests_total")
+    assert run_query(node, "SELECT id + 1 FROM db.t LIMIT 0") == []
+    assert get_metric(node, "shoal_storage_requests_total") - request_count < file_count / 10

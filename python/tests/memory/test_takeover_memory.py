@@ -2,20 +2,19 @@
 
 import os
 import signal
-import time
 from contextlib import closing
 from pathlib import Path
 
 import pytest
-import requests
 
 from ledger.test_ledger_retention import stop_nodes
 from memory.test_memory_limits import MIB, PREFIX, read_peak_bytes
 from support.local_nodes import LocalNodes, call_api, connect_postgres
-from support.nodes import LOG_NAME, TIMEOUT_SECONDS, get_metric, wait_until
+from support.nodes import LOG_NAME, get_metric, wait_until
 
-#: It fits in a quarter of 512 MiB, but not with the reserve that it needs beside another plan.
-LARGE_PLAN_MIB = 120
+#: Three copies fit in a quarter of 512 MiB, but not with their reserve beside another plan.
+LARGE_PLAN_MIB = 40
+OVERSIZED_PLAN_MIB = 120
 
 
 @pytest.fixture
@@ -86,20 +85,15 @@ def test_deferred_takeover_ends_at_the_takeover_timeout(nodes):
     assert get_metric(node, "shoal_takeovers_total") == 0
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=(AssertionError, requests.RequestException),
-    reason="CRASH-25: a running plan takes over four times its counted size",
-)
-def test_resumed_plan_within_its_share_runs_within_the_memory_limit(nodes):
+def test_plan_that_a_node_cannot_run_is_left_to_a_larger_node(nodes):
     start_node(nodes, "4GiB")
-    record = start_endless_query(nodes, LARGE_PLAN_MIB)
+    record = start_endless_query(nodes, OVERSIZED_PLAN_MIB)
     kill_nodes(nodes)
-    node = start_node(nodes, "512MiB")
+    small_node = start_node(nodes, "512MiB")
+    wait_until(lambda: "over half of --memory-limit" in (nodes.directory / LOG_NAME).read_text())
 
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while time.monotonic() < deadline:
-        status = call_api(node, f"/v1/queries/{record.name}").json()
-        assert status.get("state") == "running", status
-        assert read_peak_bytes(node) < 512 * MIB
-        time.sleep(0.5)
+    large_node = start_node(nodes, "4GiB")
+    wait_until(lambda: get_metric(large_node, "shoal_takeovers_total") > 0)
+    assert get_metric(small_node, "shoal_takeovers_total") == 0
+    assert read_peak_bytes(small_node) < 512 * MIB
+    assert call_api(large_node, f"/v1/queries/{record.name}").json()["state"] == "running"

@@ -26,6 +26,8 @@ const GRAPH_DIVISOR: u64 = 6;
 const MIN_LIMITED_BYTES: u64 = 512 << 10;
 /// About what a scan task takes besides its descriptor, in the graph and in the scheduler.
 const TASK_OVERHEAD_BYTES: usize = 128;
+/// A node that runs a fragment holds its constants twice more: as protobuf, and in its operators.
+const FRAGMENT_COPY_COUNT: u64 = 2;
 const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(10);
 /// A node runs one planning of each workload class for this much of its memory limit.
 const LIMIT_BYTES_PER_PLANNING: u64 = 2 << 20;
@@ -188,23 +190,34 @@ impl PlanMemory {
     }
 
     /// Like [`Self::admit_graph`], for the graph of `query`, with `None` for the busy error. The share
-    /// is larger by half, so that new queries cannot block takeovers.
+    /// is larger by half, so that new queries cannot block takeovers. This node has not planned the query,
+    /// so it also checks that it can run it, and otherwise leaves it to a larger node.
     pub(crate) async fn admit_takeover(
         &self,
         query: &RunningQuery,
     ) -> Result<Option<Arc<QueryGraph>>> {
         let (query_id, share_bytes) = (query.header.query_id, self.get_graph_share_bytes());
-        let limit_bytes = share_bytes + share_bytes / 2;
+        let check_room = |graphs: &mut AdmittedGraphs, size_bytes: u64| {
+            if size_bytes > self.memory_limit_bytes / 2 {
+                let message = format!(
+                    "its plan needs {}, which is over half of --memory-limit",
+                    ByteSize(size_bytes)
+                );
+                return Err(Error::new(ErrorKind::Busy, message));
+            }
+            graphs.check_room(size_bytes, share_bytes + share_bytes / 2)
+        };
         if let Some(size_bytes) = self.deferred_sizes.get(&query_id)
-            && self.graphs.lock().check_room(size_bytes, limit_bytes).is_err()
+            && check_room(&mut self.graphs.lock(), size_bytes).is_err()
         {
             return Ok(None);
         }
         let _permit = self.decoding_permits.acquire().await;
         let graph = query.decode_graph()?;
-        let size_bytes = estimate_graph_bytes(&graph);
+        let fragment_bytes: usize = graph.stages.iter().map(|it| it.fragment.len()).sum();
+        let size_bytes = estimate_graph_bytes(&graph) + FRAGMENT_COPY_COUNT * fragment_bytes as u64;
         let mut graphs = self.graphs.lock();
-        if let Err(error) = graphs.check_room(size_bytes, limit_bytes) {
+        if let Err(error) = check_room(&mut graphs, size_bytes) {
             tracing::info!(%query_id, %error, "deferred a takeover");
             self.deferred_sizes.insert(query_id, size_bytes);
             return Ok(None);

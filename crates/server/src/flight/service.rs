@@ -3,6 +3,9 @@
 //! arrow-flight's `FlightSqlService` would do this, but cannot answer `GetSchema`, and lists
 //! actions whether or not they are implemented.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use arrow_flight::flight_service_server::FlightService;
 use arrow_flight::sql::{
     ActionCancelQueryRequest, ActionCancelQueryResult, ActionClosePreparedStatementRequest, Any,
@@ -16,9 +19,11 @@ use arrow_flight::{
 };
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
+use parking_lot::Mutex;
 use prost::Message;
 use shoal_core::Result;
 use shoal_sql::Session;
+use tokio::time::timeout;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::access::{
@@ -30,6 +35,9 @@ use super::prepared::StatementHandle;
 use super::results::stream_result;
 use super::sessions::SessionState;
 use crate::logins::Authorizer;
+
+/// The client of a failed `DoPut` that sends nothing for this long is waiting for the reply.
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 
 const CREATE_PREPARED_STATEMENT: &str = "CreatePreparedStatement";
 const CLOSE_PREPARED_STATEMENT: &str = "ClosePreparedStatement";
@@ -100,8 +108,18 @@ impl FlightService for FlightHandlers {
             return Err(convert_error(report_malformed("DoPut stream", cause)));
         }
         let command = decode_command(&first.flight_descriptor.clone().unwrap_or_default().cmd)?;
-        let messages = stream::iter([Ok(first)]).chain(messages).boxed();
+        let messages = Arc::new(Mutex::new(messages.fuse()));
+        let share_messages = || {
+            let messages = Arc::clone(&messages);
+            stream::poll_fn(move |context| messages.lock().poll_next_unpin(context))
+        };
+        let messages = stream::iter([Ok(first)]).chain(share_messages()).boxed();
         let metadata = run_put(self, (&session, &state), &authorizer, command, messages).await;
+        if metadata.is_err() {
+            // A client that is still sending would report its failed write instead of this error.
+            let mut rest = share_messages();
+            while let Ok(Some(Ok(_))) = timeout(DISCARD_TIMEOUT, rest.next()).await {}
+        }
         Ok(send_messages([PutResult { app_metadata: metadata.map_err(convert_error)?.into() }]))
     }
 

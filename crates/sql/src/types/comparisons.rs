@@ -17,6 +17,7 @@ use super::arrays::map_elements;
 use super::chars::has_mixed_padding;
 use super::common_type::Purpose;
 use super::keys::extract_key;
+use super::literals::{STEP_ELEMENT_COUNT, bind_elements};
 use super::{
     Bound, Kind, Modifier, TEXT, TIMESTAMP, Typer, call_kernel, create_list_type,
     create_signature_error, is_constant, list_exprs,
@@ -187,6 +188,31 @@ impl Typer {
         self.bind_in_list(value, list.try_collect()?, false)
     }
 
+    /// Binds `value IN (elements)` in parts, because a bound element takes hundreds of bytes. Returns `None` if
+    /// `elements` are few, or unless each part becomes a [`ValueSet`] of the same key.
+    fn bind_long_array(&self, value: &Bound, elements: &ArrayRef) -> Result<Option<Expr>> {
+        let (part_count, mut key, mut sets) =
+            (elements.len() / STEP_ELEMENT_COUNT, None, Vec::new());
+        for index in 0..part_count {
+            let [start, end] = [index, index + 1].map(|it| it * elements.len() / part_count);
+            let part = bind_elements(&elements.slice(start, end - start))?;
+            let Expr::ScalarFunction(call) = self.bind_in_list(value.clone(), part, false)? else {
+                return Ok(None);
+            };
+            let Some(values) = ValueSet::find(&call.func).map(ValueSet::get_values) else {
+                return Ok(None);
+            };
+            let part_key = (call.args[0].clone(), values.data_type().clone());
+            if *key.get_or_insert_with(|| part_key.clone()) != part_key {
+                return Ok(None);
+            }
+            sets.push(values.clone());
+        }
+        let Some((key, _)) = key else { return Ok(None) };
+        let values = arrow::compute::concat(&sets.iter().map(AsRef::as_ref).collect_vec())?;
+        Ok(Some(ValueSet::new(values)?.create_test(key)))
+    }
+
     /// Binds `value <operator> ANY (array)`. A constant array becomes a predicate that can prune.
     pub(crate) fn bind_any(
         &self,
@@ -221,12 +247,15 @@ impl Typer {
                 array = array.cast_to(&create_list_type(TEXT));
             }
         }
-        match self.list_constant_elements(&array)? {
+        match self.find_constant_elements(&array)? {
             Some(elements) if operator == Operator::Eq && !elements.is_empty() => {
-                return self.bind_in_list(value, elements, false);
+                return match self.bind_long_array(&value, &elements)? {
+                    Some(test) => Ok(test),
+                    None => self.bind_in_list(value, bind_elements(&elements)?, false),
+                };
             }
             Some(elements) if elements.len() <= MAX_ALTERNATIVE_COUNT => {
-                let tests = elements
+                let tests = bind_elements(&elements)?
                     .into_iter()
                     .map(|it| self.bind_comparison(value.clone(), operator, it));
                 return Ok(join_tests(tests.map_ok(|test| test.expr).try_collect()?));

@@ -1,6 +1,8 @@
 //! Where literals enter an expression, and where a rule reads the value of a constant.
 
-use arrow::array::Array;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, StringBuilder};
 use arrow::compute::concat;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNode;
@@ -19,7 +21,7 @@ use super::{Bound, Kind, Typer, create_unsupported_error};
 
 /// A [`Bound`] is many times the size of an array element, so a list of them grows in steps of this
 /// many, between which its query can be stopped.
-const STEP_ELEMENT_COUNT: usize = 4096;
+pub(super) const STEP_ELEMENT_COUNT: usize = 4096;
 
 impl Typer {
     /// Binds a literal or a parameter of the statement.
@@ -130,23 +132,27 @@ impl Typer {
 
     /// Returns `None` unless `array` is a one-dimensional constant other than NULL.
     pub(crate) fn list_constant_elements(&self, array: &Bound) -> Result<Option<Vec<Bound>>> {
-        match self.evaluate_constant(&array.expr)? {
-            Some(ScalarValue::Utf8(Some(text))) if array.is_unknown() => collect_values(
-                text::parse_array(&text)?.into_iter().map(|it| Ok(ScalarValue::Utf8(it))),
-            ),
-            Some(ScalarValue::List(list)) if list.is_valid(0) && !list.value_type().is_nested() => {
-                let values = list.value(0);
-                collect_values((0..values.len()).map(|it| ScalarValue::try_from_array(&values, it)))
+        self.find_constant_elements(array)?.map(|it| bind_elements(&it)).transpose()
+    }
+
+    /// Like [`Self::list_constant_elements`], as an argument of [`bind_elements`].
+    pub(super) fn find_constant_elements(&self, array: &Bound) -> Result<Option<ArrayRef>> {
+        Ok(match self.evaluate_constant(&array.expr)? {
+            Some(ScalarValue::Utf8(Some(text))) if array.is_unknown() => {
+                let mut elements = StringBuilder::new();
+                text::visit_array(&text, |element| elements.append_option(element))?;
+                Some(Arc::new(elements.finish()))
             }
-            _ => return Ok(None),
-        }
-        .map(Some)
+            Some(ScalarValue::List(list)) if list.is_valid(0) && !list.value_type().is_nested() => {
+                Some(list.value(0))
+            }
+            _ => None,
+        })
     }
 }
 
-fn collect_values(
-    mut values: impl ExactSizeIterator<Item = Result<ScalarValue>>,
-) -> Result<Vec<Bound>> {
+pub(super) fn bind_elements(array: &ArrayRef) -> Result<Vec<Bound>> {
+    let mut values = (0..array.len()).map(|index| ScalarValue::try_from_array(array, index));
     let mut elements = Vec::new();
     while values.len() > 0 {
         check_preemption().map_err(|error| DataFusionError::External(error.into()))?;
