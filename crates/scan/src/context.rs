@@ -141,7 +141,9 @@ impl ScanContext {
     }
 
     pub(crate) fn get_storage(&self, split: &Split) -> Result<Storage> {
-        if split.is_retired && !split.has_unique_name() {
+        // A restored file no longer has the values that were added from the damaged one.
+        if split.is_retired && (!split.has_unique_name() || self.damaged_files.has_file(&split.url))
+        {
             return Err(shoal_core::Error::internal(format!("{} is no longer cached", split.url)));
         }
         Ok(self.storage.for_table(split.table_name.clone()))

@@ -30,6 +30,16 @@ impl DamagedFiles {
         self.epochs.read().iter().map(|(&url_hash, &epoch)| (url_hash, epoch)).collect()
     }
 
+    /// Returns a digest that each new epoch changes, for results that are reused before their files are known.
+    pub fn compute_digest(&self) -> u128 {
+        let hash_epoch = |(&url_hash, &epoch): (&u128, &u64)| url_hash.wrapping_mul(epoch.into());
+        self.epochs.read().iter().map(hash_epoch).fold(0, u128::wrapping_add)
+    }
+
+    pub(crate) fn has_file(&self, url: &str) -> bool {
+        self.epochs.read().contains_key(&hash_url(url))
+    }
+
     /// Returns a receiver that is notified when a file proves corrupt at this node.
     pub fn watch_detections(&self) -> watch::Receiver<()> {
         self.detections.subscribe()

@@ -33,7 +33,8 @@ pub struct Split {
     #[serde(skip)]
     pub row_mask: Option<Arc<RowMask>>,
     /// Whether no current snapshot is known to have the file. It is then read only from the caches,
-    /// unless its name has a UUID, since another file may have its URL by now. Only a worker sets it.
+    /// unless its name has a UUID and it has never proved corrupt, since its URL may have other content
+    /// by now. Only a worker sets it.
     #[serde(skip)]
     pub is_retired: bool,
     /// The table whose vended credentials and reserve permits the reads use. The reading node sets it.

@@ -398,7 +398,9 @@ impl TableResolver for SnapshotRecorder<'_> {
     }
 
     fn find_table_digest(&self, table: &dyn TableProvider) -> Option<u128> {
-        table.downcast_ref().and_then(Table::compute_digest)
+        let digest = table.downcast_ref().and_then(Table::compute_digest)?;
+        // A restored file changes a table's rows, but not its metadata.
+        Some(digest.wrapping_add(self.tables.catalog.get_damaged_files().compute_digest()))
     }
 
     fn check_plan(&self, plan: &LogicalPlan) -> Result<()> {
