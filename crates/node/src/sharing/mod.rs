@@ -32,7 +32,8 @@ use crate::memory::plans::estimate_graph_bytes;
 
 /// A query that scans less is not worth a request to other nodes, unless it has followers.
 const MIN_ANNOUNCED_BYTES: u64 = 32 << 20;
-/// Exceeds a leader's wait for admission and its probation. A query then follows it regardless.
+/// Exceeds a leader's wait for admission and its probation. A query then follows another node's leader
+/// regardless, and no longer replaces one of this node that has failed.
 const LEADER_ADMISSION_TIMEOUT: Duration = Duration::from_secs(4);
 const MIN_ENTRY_BYTES: u64 = 2 << 10;
 const TYPICAL_ENTRY_BYTES: u64 = 32 << 10;
@@ -136,7 +137,7 @@ impl QuerySharing {
         key: u128,
         role: &mut Role,
     ) -> Option<QueryGraph> {
-        let entry = self.open_entry(key);
+        let (entry, started_at) = (self.open_entry(key), Instant::now());
         let admission = match entry.graph.get() {
             None if !entry.is_too_large() => Some(Arc::clone(&entry.admission).lock_owned().await),
             _ => None,
@@ -153,6 +154,9 @@ impl QuerySharing {
             return Some(graph.clone());
         } else if let Some(graph) = entry.constant_graph.get() {
             return Some(graph.clone());
+        } else if started_at.elapsed() > LEADER_ADMISSION_TIMEOUT {
+            // The leaders fail slowly, as in an outage. If each query led in turn, the last would wait for all.
+            return None;
         }
         let _guard = Arc::clone(&entry.execution).try_lock_owned().ok()?;
         let execution = Execution { sharing: Arc::clone(self), key, entry, _guard };
