@@ -1,4 +1,4 @@
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use shoal_core::WorkloadClass::Dashboard;
@@ -96,6 +96,38 @@ impl TestNode {
         self.fill_queue(WorkloadClass::Dashboard, "dashboard", millis)
     }
 
+    /// Returns how many of `count` simultaneous queries of 2 ms are refused, if they get half of the thread.
+    fn count_light_refusals(&mut self, count: u128) -> usize {
+        let Self { context, queues, is_refusable, .. } = self;
+        let work = Work { input_bytes: 2, ..Work::default() };
+        let label = QueryLabel { work, ..create_label(Dashboard, 0, 0) };
+        let (mut running_ids, mut refused_count) = (VecDeque::new(), 0);
+        for id in (1000..1000 + count).map(QueryId) {
+            let request = AdmissionRequest { class: Dashboard, user: UserKey::default() };
+            match request_admission(context, queues, id, request, work, *is_refusable) {
+                Poll::Ready(Ok(())) => {
+                    queues[0].add_query(context, id, label, context.node_id);
+                    running_ids.push_back(id);
+                }
+                Poll::Ready(Err(_)) => refused_count += 1,
+                Poll::Pending => {}
+            }
+        }
+        while queues[0].waiting.count_queries() > 0 {
+            context.now += Duration::from_millis(4);
+            running_ids.pop_front().inspect(|&id| queues[0].finish_query(context, id));
+            retry_waiting_queries(context, queues);
+            for action in context.actions.drain(..) {
+                match action {
+                    Action::EndAdmissionWait(id, Ok(())) => running_ids.push_back(id),
+                    Action::EndAdmissionWait(_, Err(_)) => refused_count += 1,
+                    _ => {}
+                }
+            }
+        }
+        refused_count
+    }
+
     fn finish_dashboards_after(&mut self, seconds: u64) {
         self.context.now += Duration::from_secs(seconds);
         self.admitted.drain(..).for_each(|id| self.queues[0].finish_query(&self.context, id));
@@ -130,6 +162,41 @@ fn dashboard_that_cannot_meet_the_objective_runs_and_locks_no_light_query_out() 
     let mut node = TestNode::new();
     assert_eq!(node.fill_dashboard_queue(60_000), 16);
     assert_eq!(node.fill_dashboard_queue(2), count_light_queries_in_overload());
+}
+
+#[test]
+fn heavy_panels_take_only_their_entries_from_a_burst_of_light_queries() {
+    for millis in [1000, 60_000] {
+        let mut node = TestNode::new();
+        (0..16).for_each(|_| node.add_query(Dashboard, 0, millis));
+        let count = node.fill_dashboard_queue(2);
+        assert!((150..202).contains(&count), "{millis}: {count}");
+    }
+}
+
+#[test]
+fn burst_of_light_queries_is_answered_after_a_refusal_of_a_heavy_panel() {
+    let burst_size = TestNode::new().fill_dashboard_queue(2) as u128;
+    for millis in [1000, 60_000] {
+        for is_refusable in [false, true] {
+            let mut node = TestNode::new();
+            assert_eq!(node.fill_dashboard_queue(millis), 16);
+            node.is_refusable = is_refusable;
+            assert_eq!(node.count_light_refusals(burst_size), 0, "{millis} {is_refusable}");
+        }
+    }
+    assert!(TestNode::new().count_light_refusals(10 * burst_size) > 0);
+}
+
+#[test]
+fn limit_recovers_after_a_late_queue() {
+    let mut node = TestNode::new();
+    let initial_count = node.fill_dashboard_queue(20);
+    node.finish_dashboards_after(3);
+    assert!(node.fill_dashboard_queue(20) < initial_count / 2);
+    node.finish_dashboards_after(1);
+    node.finish_dashboards_after(400);
+    assert_eq!(node.fill_dashboard_queue(20), initial_count);
 }
 
 #[test]
@@ -293,6 +360,38 @@ fn heavy_shape_gets_a_turn_in_a_queue_that_light_ones_keep_full() {
         queues[0].add_query(context, QueryId(1000), label, context.node_id);
         assert!(!node.is_admitted(&request, work));
     }
+}
+
+#[test]
+fn heavy_shape_gets_no_second_turn_right_after_its_first() {
+    for is_refusable in [false, true] {
+        let mut node = TestNode { is_refusable, ..TestNode::new() };
+        node.fill_dashboard_queue(20);
+        assert_eq!(node.fill_dashboard_queue(500), 1);
+        let id = *node.admitted.last().unwrap();
+        node.queues[0].record_service(id, Duration::from_millis(500));
+        node.queues[0].finish_query(&node.context, id);
+        node.fill_dashboard_queue(20);
+        assert_eq!(node.fill_dashboard_queue(500), 0);
+    }
+}
+
+#[test]
+fn keyed_queries_start_behind_a_backlog_of_refusable_ones() {
+    let mut node = TestNode { is_refusable: true, ..TestNode::new() };
+    (0..10).for_each(|_| node.add_query(Dashboard, 0, 100));
+    node.queues[0].record_refusal(&node.context, None);
+    node.context.now += Duration::from_secs(1);
+    node.context.loads.local_wait_seconds = 0.3;
+    // A query as heavy as the backlog's starts with a key exactly if it does without one.
+    let request = AdmissionRequest { class: Dashboard, user: UserKey::default() };
+    let [refusable, keyed] = [true, false].map(|is_refusable| {
+        node.is_refusable = is_refusable;
+        [100, 20, 2]
+            .map(|input_bytes| node.is_admitted(&request, Work { input_bytes, ..Work::default() }))
+    });
+    assert_eq!([refusable, keyed], [[false, true, true]; 2]);
+    assert!(node.fill_dashboard_queue(2) > 0);
 }
 
 #[test]
@@ -479,10 +578,11 @@ fn answer_that_costs_less_than_its_planning_is_admitted_into_a_full_queue() {
         (0..100).for_each(|_| node.context.costs.record_report(&report));
         work
     });
-    // It has the heavy queries' turn.
-    node.add_query(Dashboard, 0, 500);
     node.fill_dashboard_queue(2);
     node.context.now += Duration::from_millis(400);
+    assert!(node.is_admitted(&request, works[0]));
+    // It has the heavy queries' turn.
+    node.add_query(Dashboard, 0, 500);
     assert_eq!(works.map(|work| node.is_admitted(&request, work)), [true, false]);
 }
 
