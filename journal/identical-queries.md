@@ -70,5 +70,5 @@ has no digest, is shared. The fault suite passed once with sharing on. The simul
 ## Tests that repeat a query
 
 A finished result is reused, so a test or a benchmark that repeats a query to warm a cache, or to make load, would measure nothing.
-The Python tests therefore set `no-query-sharing`, except those of sharing and of faults. A fault test that needs several executions gives each query
+The Python tests therefore set `no-query-sharing` at first, which [hid bugs](doubtful-tests.md#the-default-configuration). Now a test that needs several executions gives each query
 a unique comment, and the differential modes give each run another `shoal.takeover_timeout`.

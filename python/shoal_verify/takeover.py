@@ -8,7 +8,9 @@ import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from itertools import cycle
+from threading import Event
 from urllib.request import urlopen
 
 import psycopg
@@ -31,15 +33,19 @@ def check_after_takeover(
         group = cases[start : start + QUERIES_PER_DRIVER]
         with ThreadPoolExecutor(len(group)) as pool:
             with _run_stalled_driver(node_arguments, len(dsns) + 1) as driver_dsn:
-                accepts = [Future[None]() for _ in group]
-                results = pool.map(_check_case, cycle([driver_dsn]), cycle(dsns), group, accepts)
+                accepts, is_killed = [Future[None]() for _ in group], Event()
+                check = partial(_check_case, driver_dsn, is_killed)
+                results = pool.map(check, cycle(dsns), group, accepts)
                 for accept in accepts:
                     accept.result()
+                is_killed.set()
             failures += results
     return failures
 
 
-def _check_case(driver_dsn: str, dsn: str, case: Case, accept: Future[None]) -> Failure | None:
+def _check_case(
+    driver_dsn: str, is_killed: Event, dsn: str, case: Case, accept: Future[None]
+) -> Failure | None:
     """Complete `accept` once the driver has accepted or refused the query."""
     query_ids = []
 
@@ -54,7 +60,7 @@ def _check_case(driver_dsn: str, dsn: str, case: Case, accept: Future[None]) -> 
             failure = case.check(connection, case.sql)
     except psycopg.OperationalError:
         # Under load a peer may finish the query, and the kill then interrupts the rest of `check`.
-        if not query_ids:
+        if not is_killed.is_set():
             raise
     finally:
         if not accept.done():

@@ -23,9 +23,6 @@ from shoal_check.cluster import (
 from support.s3_server import S3Server
 
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
-# A test that repeats a query needs it to run each time. The tests of sharing and
-# of faults remove this.
-os.environ.setdefault("SHOAL_TEST_SWITCH", "no-query-sharing")
 
 
 @pytest.fixture(scope="session")

@@ -23,6 +23,7 @@ from shoal_check.cluster import find_free_address
 from shoal_tpch.views import create_view_metadata, register_view
 from support import catalog_servers
 from support.catalog_servers import CatalogServer, create_sqlite_writer
+from support.local_nodes import make_distinct
 from support.nodes import assert_no_secret_is_stored, get_metric, run_node, wait_until
 
 SERVERS = {
@@ -268,7 +269,7 @@ def test_tokens_and_vended_credentials_are_renewed(get_lake, namespace, monkeypa
 
     def is_renewed() -> bool:
         server.valid_tokens.clear()
-        assert lake.list_ids(f"{namespace}.renewed") == [1]
+        assert lake.run_query(make_distinct(f"SELECT id FROM {namespace}.renewed")) == [(1,)]
         return server.vend_counts["renewed"] > CLUSTER_SIZE
 
     wait_until(is_renewed)

@@ -26,6 +26,7 @@ from catalogs.test_catalogs import Lake, create_command
 from support.catalog_servers import CatalogServer, run_sqlite, run_vending_rest
 from support.certificates import create_certificate
 from support.http_mocks import run_http_server, run_s3_proxy
+from support.local_nodes import make_distinct
 from support.nodes import LOG_NAME, TIMEOUT_SECONDS, get_metric, run_node, wait_until
 
 CLIENT_COUNT = 4
@@ -186,7 +187,8 @@ def run_dashboard_load(lake: Lake):
         dsn = f"postgresql://dashboard@{lake.nodes[0]['pg']}/shoal"
         with psycopg.connect(dsn, autocommit=True) as connection:
             while not is_stopped.wait(0.05):
-                assert connection.execute("SELECT sum(id) FROM db.t").fetchall() == [(1,)]
+                sql = make_distinct("SELECT sum(id) FROM db.t")
+                assert connection.execute(sql).fetchall() == [(1,)]
                 answer_times.append(time.monotonic())
 
     def wait_for_answers(start_time: float) -> None:
@@ -434,6 +436,15 @@ def test_current_schema_obeys_statement_timeout(start_lake, catalog):
         connection.execute("SET statement_timeout = '4s'")
         with pytest.raises(psycopg.errors.QueryCanceled):
             connection.execute("SELECT current_schema()")
+
+
+def test_current_schema_needs_no_answer_from_the_catalog_for_public(start_lake, catalog):
+    lake = start_lake(catalog)
+    catalog.rest_server.required_headers = {"Absent": "so every request fails"}
+
+    with psycopg.connect(f"postgresql://analyst@{lake.nodes[0]['pg']}/shoal") as connection:
+        connection.execute("SET search_path = public, db")
+        assert connection.execute("SELECT current_schema()").fetchall() == [("public",)]
 
 
 def test_current_schema_finds_a_forbidden_namespace_in_the_listing(start_lake, catalog):

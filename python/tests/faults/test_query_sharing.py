@@ -60,7 +60,8 @@ def test_burst_at_all_nodes_is_shared(cluster):
 
 @pytest.mark.parametrize("fault", ["cancel", "kill", "pause"])
 def test_followers_survive_their_leader(cluster, fault):
-    stalled = cluster.start_node("--test-switch=stall-driver")
+    # If a busy machine made it slow, it would forward the leader to a node that finishes it.
+    stalled = cluster.start_node("--test-switch=stall-driver", "--disable=avoidance")
     nodes = [cluster.start_node() for _ in range(2)]
     cluster.wait_for_members()
     leader_id = submit_query(stalled, SQL)

@@ -10,7 +10,7 @@ import pytest
 
 from ledger.test_ledger_retention import fetch_result, save_result, start_proxied_node, stop_nodes
 from support.http_mocks import forward_request
-from support.local_nodes import LocalNodes, call_api
+from support.local_nodes import LocalNodes, call_api, make_distinct
 from support.nodes import wait_until
 
 # Blocks the call that completes a conditional write while the file TRIGGER_PATH exists.
@@ -62,7 +62,10 @@ def test_unreadable_manifests_delay_no_other_result(
         assert time.monotonic() - start_time < 4
 
 
-def test_hung_local_writes_block_a_bounded_number_of_threads(binary_directory, tmp_path):
+@pytest.mark.parametrize("create_sql", [make_distinct, str], ids=["distinct", "identical"])
+def test_hung_local_writes_block_a_bounded_number_of_threads(
+    binary_directory, tmp_path, create_sql
+):
     library, trigger = tmp_path / "blocking.so", tmp_path / "trigger"
     command = ["cc", "-shared", "-fPIC", f'-DTRIGGER_PATH="{trigger}"', "-o", library, "-xc", "-"]
     subprocess.run(command, input=BLOCKING_LIBRARY_SOURCE, text=True, check=True)
@@ -71,7 +74,8 @@ def test_hung_local_writes_block_a_bounded_number_of_threads(binary_directory, t
         trigger.touch()
         nodes.callback(trigger.unlink)
 
-        replies = pool.map(lambda _: call_api(node, "/v1/queries", sql="SELECT 1"), range(100))
+        queries = map(create_sql, ["SELECT 1"] * 100)
+        replies = pool.map(lambda sql: call_api(node, "/v1/queries", sql=sql), queries)
 
         assert {reply.json()["error"]["code"] for reply in replies} == {"58030"}
         assert len(list(Path(f"/proc/{node['pid']}/task").iterdir())) < 350

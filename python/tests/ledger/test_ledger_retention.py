@@ -405,6 +405,24 @@ def test_query_keeps_its_log_retention_through_a_takeover(nodes):
     assert list_logged_ids(nodes, retention_days=90) == {query_id}
 
 
+def test_unreadable_manifest_does_not_stop_a_collection(binary_directory, store):
+    """The query log has no row of either query, so it reads their manifests."""
+    with LocalNodes(binary_directory, store.root, "s3:/") as nodes:
+        node = nodes.start_node(environment=store.get_environment())
+        query_ids = [save_result(node, f"SELECT {n}") for n in (1, 2)]
+        stop_nodes_after_cleanup(nodes)
+        unreadable_id, other_id = sorted(age_query(nodes, it, 2 * DAY_SECONDS) for it in query_ids)
+
+        def refuse_read(request, body):
+            if request.command == "GET" and f"/{unreadable_id}.manifest" in request.path:
+                return 403, {}, b"<Error><Code>AccessDenied</Code></Error>"
+            return forward_request(store, request, body)
+
+        start_proxied_node(nodes, store, refuse_read)
+        wait_until(lambda: not list_objects(nodes, other_id))
+        assert list_objects(nodes, unreadable_id)
+
+
 def test_collection_reads_no_manifest_and_repeats_only_a_failed_page(binary_directory, store):
     with LocalNodes(binary_directory, store.root, "s3:/") as nodes:
         node = nodes.start_node("--query-log-days=0", environment=store.get_environment())

@@ -92,9 +92,7 @@ def test_refusal_after_an_unanswered_forward_is_not_a_busy_error(binary_director
 
 
 @pytest.mark.skipif("SHOAL_OLD_BIN_DIR" not in os.environ, reason="it needs a build of 7cca302")
-def test_upgrade_from_format_2_keeps_each_result_key_and_log_row(nodes, monkeypatch):
-    # The old build does not know the suite's default switch.
-    monkeypatch.delenv("SHOAL_TEST_SWITCH")
+def test_upgrade_from_format_2_keeps_each_result_key_and_log_row(nodes):
     large_sql = "SELECT md5(n::text) FROM generate_series(1, 60000) t(n) ORDER BY n"
     with LocalNodes(Path(os.environ["SHOAL_OLD_BIN_DIR"]), nodes.directory) as old_nodes:
         old = old_nodes.start_node()

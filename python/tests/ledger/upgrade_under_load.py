@@ -58,8 +58,7 @@ def start_nodes(nodes: LocalNodes, binary_directory: Path, environment: dict) ->
     return started
 
 
-def test_upgrade_fails_no_query_and_loses_no_result(binary_directory, start_stand_in, monkeypatch):
-    monkeypatch.delenv("SHOAL_TEST_SWITCH", raising=False)
+def test_upgrade_fails_no_query_and_loses_no_result(binary_directory, start_stand_in):
     with start_stand_in("s3") as store, LocalNodes(binary_directory, store.root, "s3:/") as nodes:
         nodes.write_table("sales.orders", {"id": range(ROWS_PER_FILE)}, FILE_COUNT)
         nodes.write_users(

@@ -13,7 +13,7 @@ import pytest
 from adbc_driver_flightsql import dbapi
 from psycopg.pq import DiagnosticField, ExecStatus
 
-from support.local_nodes import LocalNodes, call_api, connect_postgres, run_query
+from support.local_nodes import LocalNodes, call_api, connect_postgres, make_distinct, run_query
 from support.nodes import wait_until
 
 LIMIT_MIB = 512
@@ -77,7 +77,8 @@ def test_large_parameters_take_turns(node):
 
     def send_parameter(_) -> int:
         with connect_postgres(node) as connection:
-            return connection.execute("SELECT 1 WHERE %b::bytea IS NULL", [value]).rowcount
+            sql = make_distinct("SELECT 1 WHERE %b::bytea IS NULL")
+            return connection.execute(sql, [value]).rowcount
 
     baseline_mib = measure_memory_mib(node, "VmHWM")
     with ThreadPoolExecutor(24) as pool:
@@ -200,7 +201,8 @@ def test_slow_catalog_query_with_long_sql_delays_no_other_long_statement(nodes):
         # The repetitions outlast the time that the catalog query takes to arrive.
         for _ in range(4):
             time.sleep(0.25)
-            assert run_query(node, f"SELECT 1 /* {'x' * 260_000} */", "dashboard") == [(1,)]
+            sql = make_distinct(f"SELECT 1 /* {'x' * 260_000} */")
+            assert run_query(node, sql, "dashboard") == [(1,)]
         sql = f"SELECT nspname FROM pg_namespace WHERE nspname = 'pg_catalog' /* {'x' * 8000} */"
         assert run_query(node, sql, "dashboard") == [("pg_catalog",)]
 

@@ -53,8 +53,7 @@ def read_counter(session: requests.Session, node: dict, name: str) -> int:
     return int(re.search(rf"^{name} (\d+)", text, re.MULTILINE)[1])
 
 
-def test_policies_cost_little_more_than_conditions(binary_directory, tmp_path, monkeypatch):
-    monkeypatch.delenv("SHOAL_TEST_SWITCH")
+def test_policies_cost_little_more_than_conditions(binary_directory, tmp_path):
     lake = os.environ["SHOAL_PORTAL_LAKE"]
     command = [binary_directory / "shoal-bench", "pages", f"--lake={lake}"]
     output = subprocess.check_output([*command, f"--count={ROUND_COUNT * ROUND_PAGE_COUNT}"])

@@ -78,10 +78,7 @@ def compare_queries(node: dict, indexes: range) -> tuple[int, list]:
     return count, differences
 
 
-def test_answers_and_errors_equal_those_on_the_rows_of_the_tenant(
-    binary_directory, tmp_path, monkeypatch
-):
-    monkeypatch.delenv("SHOAL_TEST_SWITCH")
+def test_answers_and_errors_equal_those_on_the_rows_of_the_tenant(binary_directory, tmp_path):
     with LocalNodes(binary_directory, tmp_path) as nodes:
         write_warehouse(tmp_path / "warehouse", SEED)
         for parity in range(2):

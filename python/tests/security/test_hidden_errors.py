@@ -146,8 +146,7 @@ def compare_queries(node: dict, indexes: range) -> tuple[Counter, list]:
     return counts, differences
 
 
-def test_errors_equal_those_on_the_rows_of_the_tenant(binary_directory, tmp_path, monkeypatch):
-    monkeypatch.delenv("SHOAL_TEST_SWITCH")
+def test_errors_equal_those_on_the_rows_of_the_tenant(binary_directory, tmp_path):
     policy = """tables = ["sales.*"], column_masks."sales.orders.secret" = "divisor", \
         row_filters."sales.orders" = "tenant = user_attribute('tenant')::bigint" """
     with LocalNodes(binary_directory, tmp_path) as nodes:

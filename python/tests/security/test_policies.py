@@ -124,9 +124,8 @@ def nodes(binary_directory, tmp_path, catalog) -> Iterator[LocalNodes]:
 
 
 @pytest.fixture
-def node(nodes, monkeypatch) -> dict:
+def node(nodes) -> dict:
     """It has every cache, and shares identical queries."""
-    monkeypatch.delenv("SHOAL_TEST_SWITCH")
     return nodes.start_node()
 
 
@@ -174,7 +173,6 @@ def test_policy_holds_through_views_time_travel_and_dialects(node, catalog):
 
 @pytest.mark.parametrize("switch", [None, "force-incremental"])
 def test_refreshes_of_tenants_with_ranges_follow_commits(nodes, catalog, monkeypatch, switch):
-    monkeypatch.delenv("SHOAL_TEST_SWITCH")
     if switch:
         monkeypatch.setenv("SHOAL_TEST_SWITCH", switch)
     name, start = f"sales.events{int(bool(switch))}", datetime(2026, 1, 1)

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 from pyiceberg.catalog.sql import SqlCatalog
 
-from support.local_nodes import LocalNodes, call_api, run_query, submit_query
+from support.local_nodes import LocalNodes, call_api, make_distinct, run_query, submit_query
 
 # The policies fail on the second row of each table.
 TABLES = {
@@ -132,7 +132,8 @@ def test_mask_that_fails_on_a_row_is_null(nodes, mask):
 def test_filter_that_can_fail_still_prunes_files(nodes, row_filter):
     def measure_input_bytes(condition: str) -> int:
         node = apply_policy(nodes, 'row_filters."hr.shifts"', condition)
-        query_id = submit_query(node, "SELECT count(DISTINCT at) FROM hr.shifts", "maria")
+        sql = make_distinct("SELECT count(DISTINCT at) FROM hr.shifts")
+        query_id = submit_query(node, sql, "maria")
         assert call_api(node, f"/v1/queries/{query_id}/result", "maria").ok
         sql = f"SELECT input_bytes FROM system.queries WHERE query_id = '{query_id}'"
         return run_query(node, sql, "root")[0][0]

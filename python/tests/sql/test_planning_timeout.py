@@ -14,7 +14,7 @@ def test_timeout_interrupts_the_planning_of_many_deep_expressions(binary_directo
     with ThreadPoolExecutor() as pool, LocalNodes(binary_directory, tmp_path) as cluster:
         cluster.write_table("db.numbers", {"x": [1, 2]})
         connection = connect_postgres(cluster.start_node())
-        for timeout_seconds in [0.1, 0.5, 2]:
+        for timeout_seconds in [0.1, 0.5, 3]:
             connection.execute(f"SET statement_timeout = '{1000 * timeout_seconds:.0f}ms'")
-            error = pool.submit(connection.execute, sql).exception(timeout_seconds + 5)
+            error = pool.submit(connection.execute, sql).exception(timeout_seconds + 2)
             assert isinstance(error, psycopg.errors.QueryCanceled)

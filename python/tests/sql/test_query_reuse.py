@@ -18,7 +18,7 @@ from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.types import LongType, StringType
 
 from shoal_tpch.views import create_view_metadata, register_view
-from support.local_nodes import LocalNodes, connect_postgres
+from support.local_nodes import LocalNodes, connect_postgres, make_distinct, run_query
 from support.nodes import get_metric
 
 SEED = int(os.environ.get("SHOAL_REUSE_SEED", "0"))
@@ -121,8 +121,7 @@ def fetch_answer(connection, settings, sql, parameters):
 
 @pytest.mark.filterwarnings("ignore:Delete operation did not match")
 @pytest.mark.parametrize("arguments", [[], ["--test-switch=no-query-sharing"]])
-def test_reuse_changes_no_answer(binary_directory, tmp_path, monkeypatch, arguments):
-    monkeypatch.delenv("SHOAL_TEST_SWITCH")
+def test_reuse_changes_no_answer(binary_directory, tmp_path, arguments):
     random = Random(SEED)
     lake = Lake(tmp_path, random)
     with ExitStack() as stack:
@@ -156,8 +155,7 @@ def test_reuse_changes_no_answer(binary_directory, tmp_path, monkeypatch, argume
         assert (get_metric(node, "shoal_queries_shared_total") > 50) == (not arguments)
 
 
-def test_shared_result_has_the_current_column_names(binary_directory, tmp_path, monkeypatch):
-    monkeypatch.delenv("SHOAL_TEST_SWITCH")
+def test_shared_result_has_the_current_column_names(binary_directory, tmp_path):
     lake = Lake(tmp_path, Random(SEED))
     with LocalNodes(binary_directory, tmp_path) as cluster:
         cluster.catalog_url = lake.catalog.properties["uri"]
@@ -167,3 +165,12 @@ def test_shared_result_has_the_current_column_names(binary_directory, tmp_path, 
             metadata = create_view_metadata("a", {"postgresql": sql}, {name: "long"})
             register_view(lake.catalog, "a", "renamed", metadata)
             assert connection.execute("SELECT * FROM a.renamed").description[0].name == name
+
+
+def test_distinct_queries_of_the_tests_are_not_shared(binary_directory, tmp_path):
+    with LocalNodes(binary_directory, tmp_path) as cluster:
+        cluster.write_table("db.t", {"n": [1]})
+        node, sql = cluster.start_node(), "SELECT sum(n) FROM db.t"
+        for texts, expected_count in (map(make_distinct, [sql] * 3), 0), ([sql] * 3, 2):
+            assert [run_query(node, text) for text in texts] == [[(1,)]] * 3
+            assert get_metric(node, "shoal_queries_shared_total") == expected_count

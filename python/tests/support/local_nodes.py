@@ -84,8 +84,12 @@ def run_query(node: dict, sql: str, user: str = "analyst") -> list[tuple]:
 
 
 def make_distinct(sql: str) -> str:
-    """Return `sql` with a unique comment, so that it shares no other query's execution."""
-    return f"{sql} -- {next(_QUERY_NUMBERS)}"
+    """Return `sql` with a unique comment, so that it shares no other query's execution.
+
+    The comment follows the first word, since a statement's text excludes the comments around it.
+    """
+    keyword, rest = sql.split(maxsplit=1)
+    return f"{keyword} /* {next(_QUERY_NUMBERS)} */ {rest}"
 
 
 def call_api(node: dict, path: str, user: str = "analyst", **body) -> requests.Response:

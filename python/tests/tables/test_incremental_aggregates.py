@@ -46,8 +46,7 @@ class MovingRange(Dashboard):
         return f"at >= '{start}' AND at < '{start + timedelta(hours=135)}'"
 
 
-def test_aggregates_equal_those_of_a_full_run(binary_directory, tmp_path, monkeypatch):
-    monkeypatch.delenv("SHOAL_TEST_SWITCH", raising=False)
+def test_aggregates_equal_those_of_a_full_run(binary_directory, tmp_path):
     switches = ["--test-switch=force-incremental", "--test-switch=no-query-sharing"]
     with ExitStack() as stack:
         dashboard = MovingRange(stack, binary_directory / "shoal", tmp_path, *switches)

@@ -22,6 +22,7 @@ ANSWERS = 'shoal_incremental_queries_total{outcome="answered"}'
 BACKGROUND_RUNS = 'shoal_incremental_runs_total{mode="background"}'
 FOREGROUND_RUNS = 'shoal_incremental_runs_total{mode="foreground"}'
 COMPUTED_ROWS = "shoal_incremental_rows_total"
+HEDGES = "shoal_incremental_hedges_total"
 REPLICAS = "shoal_incremental_replicas_total"
 UPDATED_CONSUMERS = "shoal_incremental_consumers_total"
 HOUR_COUNT = 150
@@ -308,8 +309,7 @@ class Wallboard(Dashboard):
 
 
 @pytest.fixture
-def start_wallboard(binary_directory, tmp_path, monkeypatch) -> Iterator[partial[Wallboard]]:
-    monkeypatch.delenv("SHOAL_TEST_SWITCH", raising=False)
+def start_wallboard(binary_directory, tmp_path) -> Iterator[partial[Wallboard]]:
     with ExitStack() as stack:
         yield partial(Wallboard, stack, binary_directory / "shoal", tmp_path, lake_type=LargeLake)
 
@@ -464,23 +464,33 @@ def start_recurring_panel(start_wallboard, node_count: int = 2) -> tuple[Wallboa
     return wallboard, panel
 
 
-def test_state_follows_each_large_commit_once_for_all_viewers(start_wallboard):
-    # On a loaded machine, a backup might follow the commits too.
-    wallboard, panel = start_recurring_panel(start_wallboard, node_count=1)
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_state_follows_each_large_commit_once_for_all_viewers(start_wallboard, node_count):
+    wallboard, panel = start_recurring_panel(start_wallboard, node_count)
+
+    def measure_states(name: str) -> list[float]:
+        """Return the total of a metric, or each node's value if a backup has had to evaluate."""
+        values = [get_metric(node, name) for node, _ in wallboard.nodes]
+        return values if wallboard.sum_metric(HEDGES) else [sum(values)]
+
+    def check_run_count(expected: int) -> None:
+        wait_until(lambda: wallboard.sum_metric(BACKGROUND_RUNS) >= expected)
+        assert max(measure_states(BACKGROUND_RUNS)) <= expected
+
     wallboard.apply_change(wallboard.lake.append_late_rows)
     wait_until(lambda: wallboard.measure_refresh(panel, ANSWERS))
-    assert wallboard.sum_metric(BACKGROUND_RUNS) == 1
+    check_run_count(1)
 
     def refresh_at_once(change, expected_run_count: int) -> None:
         wallboard.apply_change(change)
         with ThreadPoolExecutor() as pool:
             list(pool.map(wallboard.refresh_panels, [[panel]] * 4))
-        wait_until(lambda: wallboard.sum_metric(BACKGROUND_RUNS) == expected_run_count)
+        check_run_count(expected_run_count)
 
     row_count = wallboard.sum_metric(COMPUTED_ROWS)
     refresh_at_once(wallboard.lake.append_large_file, 2)
     wait_until(lambda: wallboard.measure_refresh(panel, ANSWERS))
-    assert wallboard.sum_metric(COMPUTED_ROWS) - row_count < 1_200_000 + LARGE_ROW_COUNT / 2
+    assert max(measure_states(COMPUTED_ROWS)) - row_count < 1_200_000 + LARGE_ROW_COUNT / 2
 
     with connect_viewer(wallboard.nodes[0][0]) as late_viewer:
         late_viewer.execute("SET TimeZone = 'UTC'; BEGIN ISOLATION LEVEL REPEATABLE READ")
@@ -490,7 +500,7 @@ def test_state_follows_each_large_commit_once_for_all_viewers(start_wallboard):
         # Another text, so that no finished query is reused.
         assert set(late_viewer.execute(f"{sql} ".replace("BY 1", "BY  1"))) == set(expected)
     wait_until(lambda: wallboard.measure_refresh(panel, ANSWERS))
-    assert wallboard.sum_metric(BACKGROUND_RUNS) == 3
+    check_run_count(3)
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])

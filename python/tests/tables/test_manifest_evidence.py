@@ -1,6 +1,7 @@
 """What a manifest's counts, sizes and bounds prove, and the faults that leave no trace."""
 
 import struct
+import uuid
 from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from decimal import Decimal
@@ -9,10 +10,11 @@ import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from psycopg.errors import DataCorrupted, InvalidParameterValue
+from psycopg.errors import DataCorrupted, FeatureNotSupported, InvalidParameterValue
 from pyiceberg.io.pyarrow import parquet_file_to_data_file
 
 from shoal_check.cluster import run_cluster
+from support.local_nodes import make_distinct
 from support.nodes import wait_until
 from tables.test_inexact_bounds import append_file
 from tables.test_table_consistency import cut_after_avro_header, get_path
@@ -21,8 +23,8 @@ from tables.test_unusual_tables import create_three_snapshots, edit_footer, expi
 from tables.test_unusual_tables import warehouse as warehouse
 
 
-def mark_known_bug(reason: str):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+def mark_known_bug(reason: str, raises: type[Exception] = AssertionError):
+    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
 
 
 def assert_rows_or_refusal(warehouse, sql: str, expected: list[tuple]) -> None:
@@ -128,6 +130,29 @@ def test_half_of_a_write_to_a_directory_is_not_read(warehouse):
     assert_rows_or_refusal(warehouse, "SELECT sum(n) FROM db.unmarked", [(1,)])
 
 
+@mark_known_bug("WRONG-86: a running job has the same files", FeatureNotSupported)
+def test_finished_spark_job_with_the_file_of_a_failed_attempt_is_read(warehouse):
+    suffix = f"{uuid.uuid4()}-c000.parquet"
+    warehouse.write_file("db/stale/old.parquet", {"n": [1]})
+    warehouse.write_file(
+        f"db/stale/_temporary/0/_temporary/attempt_1/part-00001-{suffix}", {"n": [4]}
+    )
+    warehouse.write_file(f"db/stale/part-00000-{suffix}", {"n": [2]})
+    warehouse.write_text("db/stale/_SUCCESS", "")
+    assert warehouse.run_query("SELECT sum(n) FROM db.stale") == [(3,)]
+
+
+@mark_known_bug("PROM-29: a successful commit leaves the same files", FeatureNotSupported)
+def test_failed_commit_of_another_catalog_does_not_refuse_the_table(warehouse):
+    table = create_three_snapshots(warehouse, "failed")
+    warehouse.publish_table(table)
+    committed_url = table.metadata_location
+    table.append(pa.table({"id": [3]}))
+    warehouse.catalog.drop_table("db.failed")
+    warehouse.catalog.register_table("db.failed", committed_url)
+    assert warehouse.run_query("SELECT count(*) FROM db.failed") == [(3,)]
+
+
 @mark_known_bug("K14: no retained file has the rollback")
 def test_time_of_a_rollback_without_a_trace_selects_no_other_snapshot(warehouse):
     table = create_three_snapshots(warehouse, "rolled_back")
@@ -177,9 +202,8 @@ def test_disk_cache_of_a_stopped_node_does_not_outlive_a_repair(
 
     def read_amounts_with_disk_cache() -> set[tuple]:
         with connect_to_new_node(f"--cache-dir={tmp_path}/cache") as connection:
-            return {
-                connection.execute(f"SELECT amount FROM db.{name}").fetchone() for _ in range(5)
-            }
+            queries = map(make_distinct, [f"SELECT amount FROM db.{name}"] * 5)
+            return {connection.execute(sql).fetchone() for sql in queries}
 
     assert read_amounts_with_disk_cache() == {(0x1212121212121212,)}
     with connect_to_new_node() as connection:

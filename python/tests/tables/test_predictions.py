@@ -19,6 +19,8 @@ from support.nodes import get_metric, wait_until
 SQL = "SELECT sum(n) FROM db.t"
 REFUTED = r'shoal_catalog_predictions_total\{outcome="refuted"\}'
 CONFIRMED = r'shoal_catalog_predictions_total\{outcome="confirmed"\}'
+#: A prediction whose check takes longer counts as refuted.
+CHECK_TIMEOUT_SECONDS = 0.5
 
 
 @pytest.fixture(scope="module")
@@ -137,7 +139,6 @@ def test_commit_is_loaded_and_predicted_without_a_query(warehouse, versions):
     for metadata, expected in versions[:2]:
         warehouse.commit_version(metadata)
         assert run_query(node, SQL) == [(expected,)]
-    confirmed_count = get_metric(node, CONFIRMED)
 
     def count_reads() -> int:
         return sum(path.endswith((".parquet", ".avro")) for path in warehouse.paths)
@@ -147,10 +148,16 @@ def test_commit_is_loaded_and_predicted_without_a_query(warehouse, versions):
         warehouse.commit_version(metadata)
         # They are the manifest list, one manifest and one data file.
         wait_until(lambda: count_reads() == 3)
+        refuted_count, confirmed_count = get_metric(node, REFUTED), get_metric(node, CONFIRMED)
+        started_at = time.monotonic()
         assert run_query(node, SQL) == [(expected,)]
+        may_have_timed_out = time.monotonic() - started_at >= CHECK_TIMEOUT_SECONDS
+        new_counts = [
+            get_metric(node, REFUTED) - refuted_count,
+            get_metric(node, CONFIRMED) - confirmed_count,
+        ]
+        assert new_counts == [0, 1] or (may_have_timed_out and new_counts == [1, 0])
         assert count_reads() == 3
-    # On a loaded machine, one check may exceed its timeout.
-    assert get_metric(node, CONFIRMED) > confirmed_count
 
 
 def test_first_load_continues_after_its_query_has_timed_out(warehouse):

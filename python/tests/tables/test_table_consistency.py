@@ -27,6 +27,7 @@ from pyiceberg.table import Table
 
 from shoal_check.cluster import run_cluster
 from shoal_tpch.warehouse import commit_deletes
+from support.local_nodes import make_distinct
 from tables.test_unusual_tables import (
     Warehouse,
     create_three_snapshots,
@@ -711,7 +712,20 @@ def test_totals_that_are_too_high_survive_an_expiry(warehouse, has_metadata_log)
     assert warehouse.run_query(f"SELECT DISTINCT id FROM db.{name}") == [(2,)]
 
 
-@pytest.mark.parametrize(("manifest_count", "writer_name"), [(1, "java"), (250, "pyiceberg")])
+@pytest.mark.parametrize(
+    ("manifest_count", "writer_name"),
+    [
+        (1, "java"),
+        (250, "pyiceberg"),
+        pytest.param(
+            1,
+            "pyiceberg",
+            marks=pytest.mark.xfail(
+                strict=True, raises=DataCorrupted, reason="PROM-8: it equals a truncated list"
+            ),
+        ),
+    ],
+)
 def test_miscounted_snapshot_without_a_parent_is_read(warehouse, manifest_count, writer_name):
     name = f"orphan_{writer_name}_{manifest_count}"
     table = warehouse.import_file(name, {"id": [1]})
@@ -897,7 +911,8 @@ def test_file_that_proves_corrupt_at_one_node_is_read_again_at_all(warehouse):
             amounts = set()
             for node_index in range(3):
                 with psycopg.connect(cluster.get_dsn(node_index), autocommit=True) as connection:
-                    amounts |= {connection.execute(sql).fetchone()[0] for sql in queries * 3}
+                    for sql in [*map(make_distinct, queries * 3), *queries]:
+                        amounts.add(connection.execute(sql).fetchone()[0])
             return amounts
 
         assert collect_amounts() == {0x1212121212121212}

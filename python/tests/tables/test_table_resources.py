@@ -23,7 +23,14 @@ from memory.test_memory_limits import MIB, PREFIX, read_peak_bytes
 from shoal_tpch.warehouse import publish_table
 from support.catalog_servers import create_sqlite_writer, run_vending_rest
 from support.http_mocks import run_s3_proxy
-from support.local_nodes import LocalNodes, call_api, connect_postgres, run_query, submit_query
+from support.local_nodes import (
+    LocalNodes,
+    call_api,
+    connect_postgres,
+    make_distinct,
+    run_query,
+    submit_query,
+)
 from support.nodes import TIMEOUT_SECONDS, get_metric, run_node, wait_until
 
 REQUEST_DELAY_SECONDS = 0.2
@@ -91,7 +98,8 @@ def test_large_manifests_and_new_metadata_are_read_two_at_a_time(
         ThreadPoolExecutor(4) as executor,
     ):
         node = start_node_with_catalog(nodes, catalog.properties["warehouse"], proxy)
-        results = executor.map(lambda _: run_query(node, "SELECT sum(id) FROM db.t"), range(4))
+        queries = map(make_distinct, ["SELECT sum(id) FROM db.t"] * 4)
+        results = executor.map(lambda sql: run_query(node, sql), queries)
         assert list(results) == [[(6,)]] * 4
     assert (counters[0].max_running_count, counters[1].total_count) == (2, 1)
 
@@ -123,7 +131,7 @@ def test_earlier_metadata_files_are_read_once_and_two_at_a_time(
         ThreadPoolExecutor(8) as executor,
     ):
         node = start_node_with_catalog(nodes, catalog.properties["warehouse"], proxy)
-        results = executor.map(lambda sql: run_query(node, sql), queries * 4)
+        results = executor.map(lambda sql: run_query(node, sql), map(make_distinct, queries * 4))
         assert list(results) == [[(3,)], [(1,)]] * 8
     assert (counter.total_count, counter.max_running_count) == (4, 2)
 

@@ -20,6 +20,7 @@ from pyiceberg.manifest import write_manifest_list
 from pyiceberg.table import Table
 
 from shoal_check.cluster import run_cluster
+from support.local_nodes import make_distinct
 
 
 @dataclass
@@ -86,8 +87,9 @@ def edit_footer(file: Path, old: bytes, new: bytes) -> None:
 def test_recreated_table_with_equal_paths_and_sizes_has_its_own_rows(warehouse):
     for rates in [10, 20, 30], [10, 25, 30]:
         warehouse.publish_table(warehouse.import_file("rates", {"rate": rates}))
-        for _ in range(3):
-            assert warehouse.run_query("SELECT sum(rate) FROM db.rates") == [(sum(rates),)]
+        sql = "SELECT sum(rate) FROM db.rates"
+        for text in [*map(make_distinct, [sql] * 3), sql]:
+            assert warehouse.run_query(text) == [(sum(rates),)]
         warehouse.catalog.drop_table("db.rates")
         shutil.rmtree(warehouse.directory / "db/rates")
 

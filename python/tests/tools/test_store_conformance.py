@@ -281,6 +281,8 @@ def test_deletes_are_idempotent_and_leave_no_common_prefix(bucket):
     assert bucket.list_keys(Delimiter="/") == ["d"]
 
 
+# MinIO has this race itself, and sometimes answers `AccessDenied`.
+@pytest.mark.parametrize("client", ["stand_in"], indirect=True)
 def test_writes_succeed_while_their_directory_is_being_emptied(bucket):
     def write_then_delete(index):
         key = f"a/b/c/{index}"

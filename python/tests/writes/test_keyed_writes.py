@@ -18,8 +18,8 @@ def test_stalled_submission_does_not_repeat_the_keys_write(binary_directory, sta
     is_check_held = threading.Lock()
 
     def create_reply(request, body):
-        """Hold the accept record, and then the submission's check until its query has ended."""
-        if request.command == "PUT" and "/active/" in request.path and not stalled_paths:
+        """Hold the accept record and its hedges, and then the check until its query has ended."""
+        if request.command == "PUT" and "/active/" in request.path:
             stalled_paths.append(request.path)
             may_accept.wait(60)
         is_check = request.command == "GET" and "/bindings/" in request.path
