@@ -190,7 +190,10 @@ def test_flight_insert_whose_state_is_unconfirmed_has_an_unknown_outcome(binary_
 
     with LocalNodes(binary_directory, store.root, "s3:/") as nodes:
         node = start_proxied_node(nodes, store, create_reply, "--flight-listen=127.0.0.1:0")
-        with dbapi.connect(f"grpc://{node['flight']}", autocommit=True) as it, it.cursor() as cursor:
+        with (
+            dbapi.connect(f"grpc://{node['flight']}", autocommit=True) as it,
+            it.cursor() as cursor,
+        ):
             cursor.execute("CREATE TEMP TABLE kept (n bigint)")
             is_armed.set()
             with pytest.raises(dbapi.Error, match="40003"):
