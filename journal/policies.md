@@ -214,3 +214,38 @@ The portal's CPU ratio was 1.04 (cold), 1.02, 1.05 and 1.09, against 1.06 in eac
 
 **The two known leaks.** Duration does reveal values. With cold files and a slow store, `statement_timeout` makes it a yes or no for each threshold, with no need to average.
 That gives a file's bounds, and so the value itself if one hidden row sets a bound. The 5 s approval reveals nothing new: it covers only a version that the node had shown under the same policy tables.
+
+## What the bug round's fixes cost
+
+`portal_cost.py` ran 1,222 panels on a mixed lake of 3 million shipments in 120 days, with optimised builds on a busy machine: `1ef05d79` and `0c65275e` alternately, three times each.
+The second has the fixes of H1 to H5, and much else. The ranges are over the nine warm rounds.
+
+| | `1ef05d79` | `0c65275e` |
+|---|---|---|
+| CPU ms a panel, with filters | 16.5 to 26.5 | 15.6 to 18.4 |
+| Ratio to the same conditions in the SQL | 1.09 to 1.16 | 1.10 to 1.15 |
+| Rows scanned with filters | 186,438,725 to 186,438,728 | 186,436,773 |
+| Bytes fetched with filters, in millions | 1,094 to 1,096 | 1,095 |
+
+So the narrower barrier costs the portal nothing measurable, as its pruning conditions are plain comparisons. The checks of [H6](bugs/h6-revoked-rights.md) came later, and were not measured.
+
+## Not pruning by hidden rows' bounds
+
+The same lake, to decide whether to close the leak by duration and by `statement_timeout`. The first two rows are a temporary patch of `Table::scan` that dropped the other conditions, in a debug build,
+over 155 panels and one run each. Joins still pruned there, so a real fix would cost more.
+
+| The query's conditions prune | Rows scanned, against today | Other effects |
+|---|---|---|
+| Only on times and partition columns | 1.46 (119 and 82 million) | `test_timeout_is_independent_of_hidden_values` passes. A lookup by key reads the tenant's whole history, and the bounds of times still leak |
+| Never; the policy's filter still does | 2.64 (216 million) | Every panel reads the tenant's whole history. Fetched bytes rose by 17% |
+| Nor does the filter (`--test-switch=no-pruning`, optimised, three runs of 1,222 panels) | 54 | 2.0 to 3.0 times the CPU of plain conditions, in place of 1.1 |
+
+This lake fits in memory: in the first two variants the second round even took less CPU than today's, probably since the first had loaded everything. The brief's lake has years of history and does not fit, and
+there the cost grows with the history, for every tenant and query. Neither was kept.
+
+| Other option | Why not |
+|---|---|
+| Ignore or round such a user's `statement_timeout` | The client's own clock gives the same yes or no |
+| Prune a file only if all its rows are visible, or all hidden | It is exact. Each of the portal's files has many tenants, so it equals the second row |
+
+The leak stays listed, with the two that share its cause or its trade-off: the table's size and `limits.scan_size`, and the approval of 5 s.

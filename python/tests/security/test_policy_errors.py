@@ -58,9 +58,18 @@ FIRST_ROW_FILTERS = [
     "tenant < (SELECT max(id) FROM members WHERE id < 1 + 2)",
     "tenant = 1 OR tenant = (SELECT id FROM members)",
     "NOT EXISTS (SELECT FROM members m WHERE id = staff.tenant AND TRY_CAST(m.code AS int) = 2)",
+    "tenant IN (SELECT min(m.id) OVER (ORDER BY m.id) FROM members m)",
+    "tenant IN (SELECT min(m.id) OVER (ROWS UNBOUNDED PRECEDING EXCLUDE NO OTHERS) FROM members m"
+    " WHERE m.id = 1)",
+    "tenant IN (SELECT s.id FROM (SELECT m.id, row_number() OVER (ORDER BY m.id) AS n"
+    " FROM members m) s WHERE s.n = 1)",
+    "tenant NOT IN (SELECT s.id FROM (SELECT m.id, rank() OVER (ORDER BY m.id) AS n"
+    " FROM members m) s WHERE s.n > 1)",
 ]
 # NULL in place of the error would show the second row.
 REFUSED_FILTERS = [
+    "tenant IN (SELECT row_number() OVER (ORDER BY m.code::int) FROM members m)",
+    "tenant IN (SELECT sum(m.id) OVER () FROM members m)",
     "NOT EXISTS (SELECT FROM members WHERE id = staff.code::int)",
     "tenant NOT IN (SELECT id FROM members WHERE members.code::int = 1)",
     "tenant > ALL (SELECT id FROM members WHERE members.code::int = 1)",

@@ -80,6 +80,15 @@ def test_timeout_is_independent_of_hidden_values(binary_directory, tmp_path, sta
     assert has_failed_unpruned == has_failed_pruned
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a refusal would show bounds")
+def test_scan_limit_applies_under_a_row_filter(binary_directory, tmp_path):
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        write_staff(create_catalog(nodes, tmp_path.as_uri()), [HIDDEN_MAXIMUM])
+        nodes.write_users(maria=f'{PERMISSIONS}, limits.scan_size = "10B"')
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+            run_query(nodes.start_node(), "SELECT sum(salary) FROM hr.staff", "maria")
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an approval lasts up to 5 s")
 def test_table_is_denied_once_another_node_has_recorded_it(binary_directory, tmp_path):
     with LocalNodes(binary_directory, tmp_path) as nodes:

@@ -18,7 +18,7 @@ use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Subquery,
-    lit, when,
+    WindowFrameBound, lit, when,
 };
 use shoal_core::ErrorKind;
 use shoal_functions::error::wrap_error;
@@ -38,6 +38,7 @@ use crate::types::{call_builtin, raise_deferred_errors};
 
 const INFALLIBLE_AGGREGATES: [&str; 6] =
     ["array_agg", "bool_and", "bool_or", "count", "max", "min"];
+const INFALLIBLE_RANKINGS: [&str; 3] = ["dense_rank", "rank", "row_number"];
 
 /// The change of an operator's output that cannot make a row or a value visible.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -138,6 +139,18 @@ impl Protector {
     fn can_fail(&self, expr: &Expr) -> bool {
         any_node(expr, |node| match node {
             Expr::AggregateFunction(call) => !INFALLIBLE_AGGREGATES.contains(&call.func.name()),
+            Expr::WindowFunction(call) => {
+                let (name, frame) = (call.fun.name(), &call.params.window_frame);
+                // A sort key plus an offset can overflow.
+                let has_offset = [&frame.start_bound, &frame.end_bound]
+                    .iter()
+                    .any(|it| !it.is_unbounded() && **it != WindowFrameBound::CurrentRow);
+                has_offset
+                    || !INFALLIBLE_RANKINGS
+                        .iter()
+                        .chain(&INFALLIBLE_AGGREGATES)
+                        .any(|it| *it == name)
+            }
             Expr::OuterReferenceColumn(..) => false,
             // The planner raises the error of a constant's cast, as for an invalid attribute, whatever the rows.
             _ if RAISE.is_called_by(node) => {

@@ -3,7 +3,8 @@
 use itertools::Itertools;
 use shoal_core::{Error, ErrorKind, Result, TablePolicy};
 
-use super::{Query, Statement, create_parser, escapes, parse};
+use super::windows::rewrite_exclusions;
+use super::{Query, Statement, create_parser, escapes, parse, tokenize};
 use crate::dialects::Dialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::Token;
@@ -11,12 +12,12 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 /// Fails unless `text` is exactly one expression without parameters. The error does not quote it.
 pub fn check_policy_expression(text: &str) -> Result<()> {
     let is_expression = |tokens| {
-        let mut parser = create_parser(tokens, Dialect::Postgres);
+        let mut parser = create_parser(rewrite_exclusions(tokens), Dialect::Postgres);
         parser.parse_expr().is_ok() && parser.expect_token(&Token::EOF).is_ok()
     };
     let policy = TablePolicy { row_filters: [text.to_owned()].into(), ..TablePolicy::default() };
     if create_policy_query("t", &policy).is_ok()
-        && is_expression(escapes::tokenize_with_escapes(text)?)
+        && is_expression(tokenize(text, Dialect::Postgres)?)
     {
         return Ok(());
     }
