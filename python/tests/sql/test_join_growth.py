@@ -39,7 +39,7 @@ def test_existence_of_a_frequent_key(connection, key):
 
 
 def test_existence_of_a_frequent_key_of_many_columns(connection):
-    keys = ", ".join(f"(n % 2 + {index})::text" for index in range(5))
+    keys = ", ".join(f"n % 2 * {1_000_000 + index}" for index in range(5))
     sql = f"SELECT count(*) FROM db.t WHERE ({keys}) IN (SELECT {keys} FROM db.t)"
 
     assert connection.execute(sql).fetchall() == [(ROW_COUNT,)]
@@ -66,6 +66,11 @@ def test_existence_with_a_condition(connection, test, condition, expected):
     [
         (f"JOIN db.t b ON a.n > b.n + {ROW_COUNT - 2}", 1),
         (f"FULL JOIN db.t b ON a.n > b.n + {ROW_COUNT - 2}", 2 * ROW_COUNT - 1),
+        (
+            "FULL JOIN db.t b ON nullif(a.n % 2, 0) = nullif(b.n % 2, 0)"
+            " AND nullif(a.n, 1) IS NOT DISTINCT FROM nullif(b.n, 1)",
+            ROW_COUNT * 3 // 2,
+        ),
         ("JOIN db.t b ON a.n / 1000000 > b.n / 1000000", 0),
         ("JOIN db.t b ON a.n < b.n AND -a.n < -b.n", 0),
         ("JOIN db.t b ON a.n BETWEEN b.n AND b.n + 1", 2 * ROW_COUNT - 1),
@@ -77,7 +82,7 @@ def test_existence_with_a_condition(connection, test, condition, expected):
         ),
     ],
 )
-def test_join_on_inequalities(connection, join, expected):
+def test_join_without_a_selective_equality(connection, join, expected):
     assert connection.execute(f"SELECT count(*) FROM db.t a {join}").fetchall() == [(expected,)]
 
 

@@ -47,6 +47,7 @@ def create_query(generator: random.Random) -> str:
     conditions = [
         f"a.{key} = b.{key}",
         f"a.{key} = b.{key} AND a.{other_key} <> b.{other_key}",
+        f"a.{key} = b.{key} AND a.{value} IS NOT DISTINCT FROM b.{value}",
         f"a.{value} >= b.{value} AND a.{value} <= b.{value}",
         f"a.id % 2 = b.id % 2 AND a.id BETWEEN b.i - 1 AND b.i + 1 AND {first}",
         f"a.id > b.i + {ROW_COUNT - 100}",

@@ -1,13 +1,13 @@
 //! Makes `IS NOT DISTINCT FROM` a key of a join that also has `=` keys.
 //!
 //! A hash join compares NULLs in one way for all its keys. So the `=` keys become null-safe too, and
-//! one input drops the rows in which they are NULL.
+//! one input drops the rows in which they are NULL. A full join instead gets a key that those rows fail.
 
 use std::sync::Arc;
 
 use datafusion::common::{JoinSide, NullEquality, Result};
 use datafusion::logical_expr::Operator;
-use datafusion::physical_expr::expressions::{BinaryExpr, is_not_null};
+use datafusion::physical_expr::expressions::{BinaryExpr, is_not_null, lit};
 use datafusion::physical_expr::{PhysicalExprRef, conjunction, conjunction_opt, split_conjunction};
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::HashJoinExec;
@@ -27,7 +27,7 @@ pub(crate) fn extract_null_safe_keys(plan: PlanRef) -> Result<PlanRef> {
         return Ok(plan);
     };
     let side = SIDES.into_iter().find(|&side| join.drops_unmatched_rows(side));
-    let Some((filter, side)) = original.filter().zip(side) else { return Ok(plan) };
+    let Some(filter) = original.filter() else { return Ok(plan) };
     let (mut keys, mut conditions) = (original.on().to_vec(), Vec::new());
     for condition in split_conjunction(filter.expression()) {
         match parse_null_safe_equality(condition, filter) {
@@ -40,9 +40,15 @@ pub(crate) fn extract_null_safe_keys(plan: PlanRef) -> Result<PlanRef> {
     }
     let mut children = plan.children().into_iter().cloned().collect_vec();
     if !join.matches_nulls() {
-        let tests: Vec<_> = join.get_keys(side).into_iter().map(is_not_null).try_collect()?;
-        let input = Arc::clone(join.get_input(side));
-        children[side as usize] = Arc::new(FilterExec::try_new(conjunction(tests), input)?);
+        let tested_keys = join.get_keys(side.unwrap_or(JoinSide::Left)).into_iter();
+        let has_no_nulls = conjunction(tested_keys.map(is_not_null).collect::<Result<Vec<_>>>()?);
+        match side {
+            Some(side) => {
+                let input = Arc::clone(join.get_input(side));
+                children[side as usize] = Arc::new(FilterExec::try_new(has_no_nulls, input)?);
+            }
+            None => keys.push((has_no_nulls, lit(true))),
+        }
     }
     let filter = conjunction_opt(conditions).map(|condition| {
         JoinFilter::new(condition, filter.column_indices().to_vec(), Arc::clone(filter.schema()))
