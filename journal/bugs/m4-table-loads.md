@@ -17,6 +17,6 @@ directories without weighing them. A listing that exceeded its cache was dropped
 **Rejected.** Waiting for the permit on the replay's thread: reads of a local disk need threads of the same pool. A share of the decode budget: a stalled log would block Iceberg's tables.
 
 **Cost.** Large replays take turns, so a listing of many large Delta tables is slower, and one whose store stalls delays the others until its reads time out.
-Each version is still replayed in full. A lookup runs as a task of its own. A directory of a million files needs a node of about 1.2 GiB.
+A version is replayed in full unless an earlier one is cached. A lookup runs as a task of its own. A directory of a million files needs a node of about 1.2 GiB.
 
 **Tests.** `python/tests/memory/test_metadata_memory.py`. None covers the manifests.

@@ -106,6 +106,10 @@ impl<K: Eq + Hash + Clone, V> TableCache<K, V> {
         self.0.peek(key).map(|entry| entry.0)
     }
 
+    pub(crate) fn list_entries(&self) -> impl Iterator<Item = (K, Arc<V>)> {
+        self.0.iter().map(|(key, (value, _))| (key, value))
+    }
+
     pub(crate) fn contains_key(&self, key: &K) -> bool {
         self.0.contains_key(key)
     }

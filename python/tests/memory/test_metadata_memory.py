@@ -58,6 +58,22 @@ def test_versions_of_a_delta_table_share_their_index(nodes):
         assert run_query(node, sql) == [(1,)] * len(versions)
 
 
+def test_version_is_replayed_from_a_cached_earlier_one(nodes):
+    directory, node = nodes.directory / "warehouse/db/t", nodes.nodes[0]
+    for version in range(8):
+        mode = "overwrite" if version == 4 else "append"
+        write_deltalake(directory, pa.table({"id": [version]}), mode=mode)
+    sql = "SELECT sum(id) FROM db.t FOR VERSION AS OF {}"
+    assert run_query(node, sql.format(2)) == [(3,)]
+    read_count = get_metric(node, "shoal_catalog_delta_log_reads_total")
+    assert run_query(node, sql.format(3)) == [(6,)]
+    assert get_metric(node, "shoal_catalog_delta_log_reads_total") - read_count <= 2
+    DeltaTable(directory, version=5).create_checkpoint()
+    for version in range(5):
+        (directory / f"_delta_log/{version:020}.json").unlink()
+    assert [run_query(node, sql.format(it)) for it in [5, 6]] == [[(9,)], [(15,)]]
+
+
 def test_versions_with_other_statistics_of_a_file_do_not_share_it(nodes):
     write_deltalake(directory := nodes.directory / "warehouse/db/t", pa.table({"id": [-1]}))
     (file,) = directory.glob("*.parquet")

@@ -184,6 +184,31 @@ impl SharedState {
         }
     }
 
+    /// Replays only the commits since the nearest cached version before `key`. Returns `None` if there is
+    /// none, or if that fails.
+    fn extend_earlier_version(
+        &self,
+        engine: &LogEngine,
+        (url, table_id, number): &VersionKey,
+    ) -> Option<DeltaSnapshot> {
+        let versions = number.saturating_sub(MAX_COMMIT_COUNT)..*number;
+        let is_earlier =
+            |key: &VersionKey| key.0 == *url && key.1 == *table_id && versions.contains(&key.2);
+        let earlier = self.snapshots.list_entries().filter(|(key, _)| is_earlier(key));
+        let ((.., base_version), base) = earlier.max_by_key(|(key, _)| key.2)?;
+        let extend = || {
+            let files = engine.list_files(&format_version(base_version));
+            if !files.map_err(|it| engine.convert_error(it))?.contains(&base.anchor) {
+                return Ok(None);
+            }
+            let builder = Snapshot::builder_from(base.kernel.clone()).skip_new_checkpoints();
+            let kernel = builder.at_version(*number).build(engine);
+            self.replay_log(engine, kernel.map_err(|it| engine.convert_error(it))?, Some(&base))
+                .map(Some)
+        };
+        extend().ok()?
+    }
+
     fn replay_log(
         &self,
         engine: &LogEngine,
@@ -240,9 +265,15 @@ impl DeltaTable {
             if let Some(snapshot) = find_cached() {
                 return Ok(snapshot);
             }
-            let kernel = Snapshot::builder_for(KERNEL_ROOT).at_version(number).build(engine);
-            let kernel = kernel.map_err(|it| self.convert_history_error(engine, &version, it))?;
-            let snapshot = Arc::new(self.shared.replay_log(engine, kernel, None)?);
+            let replay_all = || {
+                let kernel = Snapshot::builder_for(KERNEL_ROOT).at_version(number).build(engine);
+                let kernel =
+                    kernel.map_err(|it| self.convert_history_error(engine, &version, it))?;
+                self.shared.replay_log(engine, kernel, None)
+            };
+            let snapshot = Arc::new(
+                self.shared.extend_earlier_version(engine, &key).map_or_else(replay_all, Ok)?,
+            );
             // This thread continues if its query is cancelled, so the next query finds the result.
             let memory_bytes = snapshot.measure_memory(Some(&self.current));
             self.shared.snapshots.insert_value(key.clone(), snapshot.clone(), memory_bytes);
