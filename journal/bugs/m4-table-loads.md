@@ -9,6 +9,7 @@ directories without weighing them. A listing that exceeded its cache was dropped
 **Fix.**
 
 - `IndexMemory` counts Delta's chunks and the directories from their first page or batch until their last use. Caches give way first, and then the load fails.
+- A large load also stops when the node's free memory runs out. With the share alone, a node passed its limit in `shoal_careless --scale 10`.
 - Chunks have the same boundaries in every version, so equal ones are shared by a digest of their content.
 - A load that reads over 512 KiB of a log needs a permit. Without a free one it stops, and starts again once it has one.
 - A directory's distinct schemas are counted, and its cache keeps even a table that exceeds it.

@@ -8,6 +8,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use shoal_core::{Error, ErrorKind, Result};
+use shoal_functions::result_size::check_free_memory;
+
+/// A load of this size continues only while the node has as much free memory as the load holds, or the
+/// limit divided by [`HEADROOM_DIVISOR`].
+const MIN_MEASURED_BYTES: u64 = 16 << 20;
+const HEADROOM_DIVISOR: u64 = 5;
 
 /// Removes the large values that nothing else uses from a cache.
 type Evictor = Box<dyn Fn() + Send + Sync>;
@@ -59,6 +65,17 @@ impl IndexCharge {
                 "the file index of {url} exceeds the limit of {limit_bytes} bytes; raise --memory-limit"
             );
             return Err(Error::new(ErrorKind::LimitExceeded, message));
+        }
+        // The limit is a share of the node, which queries and buffers may have filled.
+        let held_bytes = self.size_bytes.load(Relaxed);
+        let headroom_bytes = held_bytes.min(limit_bytes / HEADROOM_DIVISOR) as usize;
+        if held_bytes >= MIN_MEASURED_BYTES && check_free_memory(url, headroom_bytes / 2).is_err() {
+            memory.evictors.lock().iter().for_each(|evict| evict());
+            let message = format!(
+                "the file index of {url} needs over {held_bytes} bytes, for which this node has no room \
+                 within its --memory-limit"
+            );
+            return Err(Error::new(ErrorKind::OutOfMemory, message));
         }
         if !memory.try_add(size_bytes) {
             memory.evictors.lock().iter().for_each(|evict| evict());

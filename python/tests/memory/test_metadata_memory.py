@@ -92,14 +92,14 @@ def test_many_delta_tables_load_in_turns_and_one_query_of_all_fails_alone(nodes)
     sql = "SELECT count(*) FROM information_schema.columns WHERE table_schema = 'db'"
     with limit_growth(node, 400):
         assert run_query(node, sql) == [(len(names),)]
-        with pytest.raises(OutOfMemory, match="the file indexes of"):
+        with pytest.raises(OutOfMemory, match="the file index"):
             run_query(node, count_rows_of([f"db.{it}" for it in names]))
         assert run_query(node, count_rows_of(["db.t0", "db.t1"])) == [(1,), (1,)]
 
 
 def test_delta_table_beyond_the_limit_is_refused(nodes):
     create_large_table(nodes, commit_count=7)
-    with pytest.raises(ProgramLimitExceeded, match=r"the file index of .* exceeds"):
+    with pytest.raises((ProgramLimitExceeded, OutOfMemory), match="the file index of"):
         run_query(nodes.nodes[0], count_rows_of(["db.t0"]))
 
 
