@@ -24,6 +24,9 @@ The first version still showed the old rows if the statement also read that tabl
 
 A reload reads the ledger only when it adds the first user without `tables`, and is repeated if that fails.
 
+A tester (a model) broke the first version twice. `Close` was checked, so a driver that closes its portal before `Sync` got an error after its write had committed.
+`Sync` was not, so it committed a batch at any time after a revocation. Now `Close` passes, and the batch's commit is checked.
+
 **Cost.** A plaintext password takes two key derivations at each load. An LDAP user's open sessions fail their statements during an outage of the directory, as HTTP did; a transfer continues.
 A `REPEATABLE READ` transaction sees rows appear when it gains an entitlement. A batch costs a comparison of pointers and a clock read.
 

@@ -12,3 +12,6 @@ Searching by the file's directory, or by the UUID alone, was rejected: a table c
 
 **Cost.** About 60 bytes for each scan in a graph. If the table was dropped, each node that lacks its credentials loads up to 512 tables, for at most 10 s, before its task fails as it did.
 A node that lacks a catalog still gets its tasks, which then move on.
+
+**Still open.** A tester (a model) found that a renamed table's imported files still fail. The credentials that the search finds are kept under the former name, whose new table must not use them outside
+their directories. A fix must give each split the new name. `test_imported_file_is_read_after_its_table_is_renamed` is expected to fail.

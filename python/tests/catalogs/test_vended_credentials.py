@@ -17,7 +17,7 @@ from flask import after_this_request, request
 from catalogs.test_catalogs import Lake, create_command
 from support.catalog_servers import run_vending_rest
 from support.http_mocks import run_s3_proxy
-from support.local_nodes import LocalNodes, is_ready, run_query, submit_query
+from support.local_nodes import LocalNodes, connect_postgres, is_ready, run_query, submit_query
 from support.nodes import TIMEOUT_SECONDS, get_metric, run_node, wait_until
 
 
@@ -168,6 +168,29 @@ def test_query_is_taken_over_after_another_table_takes_its_tables_name(
             wait_until(lambda: get_metric(successor, "shoal_cluster_members") == 2)
         has_driver_ended.set()
         assert run_query(successor, f"SELECT * FROM query_result('{query_id}')") == [(1,)]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=(psycopg.errors.InsufficientPrivilege, psycopg.errors.UndefinedFile),
+    reason="the credentials of the new name cover only the table's own directories",
+)
+def test_imported_file_is_read_after_its_table_is_renamed(lake):
+    server = lake.server.rest_server
+    server.credential_lifetime_seconds = 0
+    staging = lake.create_table("db", "staging", 1)
+    server.external_locations |= dict.fromkeys(["loads", "former"], staging.location())
+    with (
+        lake.create_table("db", "loads").transaction() as transaction,
+        transaction.update_snapshot().fast_append() as append,
+    ):
+        append.append_data_file(next(iter(staging.scan().plan_files())).file)
+    with connect_postgres(lake.nodes[0]) as connection:
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1 FROM db.loads LIMIT 0")
+        lake.server.writer.rename_table("db.loads", "db.former")
+        # A node uses credentials for at least a second.
+        time.sleep(1.5)
+        assert connection.execute("SELECT id FROM db.loads").fetchall() == [(1,)]
 
 
 def test_node_that_lacks_a_new_catalog_stays_ready(binary_directory, minio, tmp_path):

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 import threading
 from collections.abc import Iterator
 
@@ -212,6 +213,40 @@ def test_upload_that_ends_after_a_revocation_writes_nothing(nodes, revocation):
     ):
         cursor.adbc_ingest("orders", batches, "append", db_schema_name="db")
     assert run_query(node, "SELECT count(*) FROM db.orders", "root") == [(2,)]
+
+
+def exchange_messages(connection: psycopg.Connection, messages: list[bytes], last: bytes) -> bytes:
+    """Each of `messages` is a type and a body. Return the types of the replies up to `last`."""
+    with socket.socket(fileno=os.dup(connection.fileno())) as client:
+        client.settimeout(TIMEOUT_SECONDS)
+        client.sendall(b"".join(it[:1] + (len(it) + 3).to_bytes(4) + it[1:] for it in messages))
+        types = b""
+        with client.makefile("rb") as replies:
+            while not types.endswith(last) and (header := replies.read(5)):
+                replies.read(int.from_bytes(header[1:]) - 4)
+                types += header[:1].strip(b"N")
+    return types
+
+
+def encode_execution(sql: str) -> list[bytes]:
+    return [b"P\0%b\0\0\0" % sql.encode(), b"B" + bytes(8), b"E" + bytes(5)]
+
+
+def test_committed_write_gets_no_error_at_the_close_of_its_portal(nodes):
+    with connect_postgres(nodes.nodes[0], "ann") as connection:
+        messages = [*encode_execution("CREATE TABLE db.closed AS SELECT 1 AS id"), b"H"]
+        assert exchange_messages(connection, messages, b"C") == b"12C"
+        configure_user(nodes, REVOCATIONS["password"][0])
+        assert exchange_messages(connection, [b"CP\0", b"S"], b"Z") == b"3Z"
+
+
+def test_batch_that_ends_after_a_revocation_writes_nothing(nodes):
+    with connect_postgres(nodes.nodes[0], "ann") as connection:
+        messages = [*encode_execution("INSERT INTO db.orders VALUES (3)") * 2, b"H"]
+        assert exchange_messages(connection, messages, b"C12C") == b"12C12C"
+        configure_user(nodes, REVOCATIONS["password"][0])
+        assert exchange_messages(connection, [b"S"], b"Z") == b"EZ"
+    assert run_query(nodes.nodes[0], "SELECT count(*) FROM db.orders", "root") == [(2,)]
 
 
 def test_next_uri_needs_its_token_or_another_of_its_user_at_every_node(nodes):

@@ -55,6 +55,8 @@ impl Connection {
         {
             return Ok(());
         }
+        // The client chooses when to send `Sync`, which is not checked itself.
+        self.users.authorizer.check_revocation().await?;
         self.users.apply_changes(&mut self.transaction);
         Box::pin(self.commit_staged_write()).await?;
         let mut objects = self.transaction.get_session().get_temporary_objects()?.clone();

@@ -114,7 +114,10 @@ impl Connection {
         } {
             let login = match request {
                 // These only end a statement that has run, whose write may have committed.
-                Request::Sync(_) | Request::Flush(_) | Request::Terminate(_) => Ok(()),
+                Request::Sync(_)
+                | Request::Flush(_)
+                | Request::Close(_)
+                | Request::Terminate(_) => Ok(()),
                 _ if is_discarding => Ok(()),
                 _ => self.users.check_request().await,
             };
