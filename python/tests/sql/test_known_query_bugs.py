@@ -40,3 +40,13 @@ def test_operator_spills_beyond_the_memory_of_its_query(nodes, sql):
     texts = "WITH texts AS (SELECT lpad(n::text, 200) AS text FROM db.t)"
 
     assert run_query(nodes.start_node(), f"{texts} {sql}") == [(True,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="M6: only the files' sizes are known")
+def test_input_of_compressible_long_strings_is_not_broadcast(binary_directory, tmp_path):
+    payloads = [f"{index:02000}" for index in range(5000)]
+    sql = "EXPLAIN SELECT a.text < b.text FROM db.t a JOIN db.t b ON a.n = b.n + 1"
+    with LocalNodes(binary_directory, tmp_path, memory_limit="512MiB") as nodes:
+        nodes.write_table("db.t", {"n": np.arange(5000), "text": payloads}, file_count=8)
+
+        assert "shuffled by" in str(run_query(nodes.start_node(), sql))
