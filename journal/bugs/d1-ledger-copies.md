@@ -30,6 +30,7 @@ at a node that never saw the accepting one, unless its commit had begun. That co
 | Bug | Cause | Fix | Test in `writes/test_ledger_copies.py` |
 |---|---|---|---|
 | After a rollback in place, a repeated keyed `INSERT` applied twice | A snapshot's key counted only if another ledger had written it | It counts until it expires, whichever ledger wrote it | `test_keyed_write_is_not_repeated_after_a_rollback` |
+| A repeated keyed `CREATE TABLE … AS` got `42P07` after a restore | Only the commit looked for the key | If the table has the key, the statement is planned as a replacement that can only find that key or fail | `test_keyed_creation_succeeds_again_on_a_ledger_that_lacks_its_key` |
 | A write whose accept record a peer stored always got `40003` | The peer got a copy of the header from before the identity was added | It is added when the write is planned | `test_write_whose_accept_record_a_peer_stores_is_no_copy` |
 | A node of `1ef05d79` finished a new node's replacement, and lost a concurrent `INSERT` | It ignored `read_snapshot_id` | Such a first step requires a feature. An old node then cannot end that write, so a new one must | `test_conflict_check_of_a_replacement_is_a_required_feature` |
 

@@ -14,6 +14,16 @@
 
 A commit that would make the metadata file too large to read is refused. Before, it applied, and left the table unreadable for that node.
 
+**Measured** with a debug build on a busy machine, on nodes of 512 MiB under a watchdog at 1.1 times that. An idle node takes about 200 MiB there.
+
+| Case | Result | Peak |
+|---|---|---|
+| 64,000 snapshots (48 MiB), one `INSERT` and then ten at once | All commit, the last after 50 s | 454 MiB |
+| 20,000 files of 19 columns | Commits | 308 MiB |
+| 200,000 such files | Commits, after 13 minutes of writing | 294 MiB |
+| A `DELETE` in each of 20,000 files | Commits | 338 MiB |
+| 100,000 unordered rows in 3,650 partitions, and 2 million in 365 | 3,650 and 366 files | 339 MiB |
+
 **Rejected.** One reservation for a whole commit: a takeover does not know its size, and a stalled commit would hold it for 60 s. Staged manifests in the write's data directory,
 which would simplify their cleanup: from memory of its source, Trino's `remove_orphan_files` keeps only data files there. Always sorting: a large write into one partition would spill for nothing.
 

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use shoal_core::{KeyDigest, SnapshotEntry};
+use shoal_core::{KeyDigest, QueryId, SnapshotEntry};
 use shoal_ledger::{QueryHeader, StoreTime};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -20,17 +20,24 @@ pub struct KeyRecord {
 impl KeyRecord {
     pub(crate) fn from_header(header: &QueryHeader) -> Option<Self> {
         let marker = header.write.as_ref()?;
-        let key = marker.binding.map_or(header.query_id, |it| it.hash).to_string();
-        let request = json!([key, header.sql, header.parameters]).to_string();
-        Some(Self {
-            hash: format!("{:032x}", xxh3_128(request.as_bytes())),
-            accepted_at: header.accepted_at,
-            expires_at: header.accepted_at + header.retention?,
-        })
+        let key = marker.binding.map_or(header.query_id, |it| it.hash);
+        let period = (header.accepted_at, header.accepted_at + header.retention?);
+        Some(Self::new(key, &header.sql, &header.parameters, period))
+    }
+
+    /// `key` is the hash of the user and the idempotency key.
+    pub fn new(
+        key: QueryId,
+        sql: &str,
+        parameters: &[String],
+        (accepted_at, expires_at): (StoreTime, StoreTime),
+    ) -> Self {
+        let request = json!([key.to_string(), sql, parameters]).to_string();
+        Self { hash: format!("{:032x}", xxh3_128(request.as_bytes())), accepted_at, expires_at }
     }
 
     /// Returns whether one of `snapshots` is of this statement with this key, which had not expired at the accept.
-    pub(crate) fn is_committed(&self, snapshots: &[SnapshotEntry]) -> bool {
+    pub fn is_committed(&self, snapshots: &[SnapshotEntry]) -> bool {
         let own = KeyDigest::new(&self.hash, self.expires_at.0);
         snapshots.iter().filter_map(|it| it.key).any(|other| {
             other.request_hash == own.request_hash && other.expires_at > self.accepted_at.0

@@ -43,8 +43,8 @@ use std::sync::{Arc, Weak};
 
 use chrono::Utc;
 use shoal_catalog::{Catalog, Committer};
-use shoal_commit::{Change, WritePlan};
-use shoal_core::{Error, ErrorKind, Result};
+use shoal_commit::{Change, KeyRecord, WritePlan};
+use shoal_core::{Error, ErrorKind, QueryId, Result};
 use shoal_ledger::{Ledger, WriteResolver, WrittenTable};
 use shoal_storage::Storage;
 use tokio::runtime::Handle;
@@ -104,6 +104,12 @@ impl Writer {
     /// Completes once this node runs no commit. An exit could leave a request unanswered, or a lock.
     pub async fn wait_for_commits(&self) {
         self.running_commits.closed().await;
+    }
+
+    /// Returns the record by which a write that is planned now finds its earlier commit.
+    pub fn create_key_record(&self, key: QueryId, sql: &str, parameters: &[String]) -> KeyRecord {
+        let now = self.ledger.get_store_time();
+        KeyRecord::new(key, sql, parameters, (now, now))
     }
 
     /// Returns the Unix time for metadata: the node's, which is more precise, if the store's confirms it.

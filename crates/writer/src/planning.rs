@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use shoal_catalog::{
     ObjectKind, StoredObject, find_equal_item, find_item, get_metadata_directory, is_valid_name,
 };
-use shoal_commit::{Change, FileLayout, RowClause, WritePlan};
+use shoal_commit::{Change, FileLayout, KeyRecord, RowClause, WritePlan};
 use shoal_core::{
     Error, ErrorKind, Result, Snapshots, format_namespace, format_table_name, qualify_namespace,
     split_namespace,
@@ -230,11 +230,13 @@ fn check_format(metadata: &Value) -> Result<()> {
 
 impl Writer {
     /// Checks `write` against the catalog. `source` is awaited only if the statement defines columns.
+    /// `key` is set if the statement has an idempotency key.
     pub async fn prepare_write(
         &self,
         session: &Session,
         write: &Write,
         source: SourceColumns<'_>,
+        key: Option<KeyRecord>,
     ) -> Result<PreparedWrite> {
         let plan_id = rand::random_range(1..=i64::MAX as u64);
         let (namespace, name, existing) = self.resolve_target(session, write).await?;
@@ -244,25 +246,34 @@ impl Writer {
         let Target { namespace, existing, .. } = &target;
         let (mut layout, mut input_columns, mut has_rows) = (None, None, false);
         let (dialect, mut table_fields) = (session.get_dialect(), None);
+        let is_repeated = key
+            .zip(existing.as_ref())
+            .is_some_and(|(key, it)| key.is_committed(it.list_snapshots()));
         let change = match &write.action {
             WriteAction::CreateTable { on_conflict: OnConflict::Skip, .. }
             | WriteAction::CreateView { on_conflict: OnConflict::Skip, .. }
-                if existing.is_some() =>
+                if existing.is_some() && !is_repeated =>
             {
                 Change::Nothing
             }
             WriteAction::CreateTable { on_conflict: OnConflict::Fail, .. }
             | WriteAction::CreateView { on_conflict: OnConflict::Fail, .. }
-                if existing.is_some() =>
+                if existing.is_some() && !is_repeated =>
             {
                 return Err(target.report_duplicate());
             }
             WriteAction::CreateTable { on_conflict, definition } => {
                 let columns = target.name_columns(&*source.await?)?;
-                let (change, new_layout) = match existing {
+                let (mut change, new_layout) = match existing {
                     Some(_) => plan_replacement(&target, &columns, definition)?,
                     None => self.plan_creation(&target, &columns, definition, *on_conflict).await?,
                 };
+                // Its commit finds the key and succeeds. If that has expired, it must not replace the table.
+                if let Change::UpdateTable { expected_fields, .. } = &mut change
+                    && is_repeated
+                {
+                    expected_fields["table-uuid"] = Value::Null;
+                }
                 if let Some(table) = existing {
                     self.check_earlier_specs(namespace, &table.metadata, &new_layout.schema)?;
                 }
@@ -415,6 +426,14 @@ impl Writer {
             if self.committer.reads_directories(namespace) {
                 match self.catalog.inspect_object(namespace, &name).await {
                     Err(Error { kind: ErrorKind::UndefinedTable, .. }) => {}
+                    // Another writer has just created it.
+                    Ok(_)
+                        if let Some(object) =
+                            self.committer.load_object(namespace, &name).await? =>
+                    {
+                        grants.check_write(namespace, Some(&name))?;
+                        return Ok((namespace.clone(), name, Some(object)));
+                    }
                     found => {
                         return Err(found.err().unwrap_or_else(|| {
                             create_unsupported_error(format!(

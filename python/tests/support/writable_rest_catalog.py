@@ -62,16 +62,21 @@ class WritableRestServer(RestServer):
         return self._load_view(namespace, body["name"])
 
     def _replace_view(self, namespace: str, name: str):
-        view, (schema, version, selection) = self.views[namespace, name], request.json["updates"]
+        view, (*added, version, selection) = self.views[namespace, name], request.json["updates"]
         if request.json["requirements"] != [
             {"type": "assert-view-uuid", "uuid": view["view-uuid"]}
         ]:
             raise CommitFailedException
-        assert [it["action"] for it in (schema, version)] == ["add-schema", "add-view-version"]
+        assert [it["action"] for it in added] in ([], ["add-schema"])
+        assert version["action"] == "add-view-version"
         # -1 stands for the last one that the request has added.
         assert selection == {"action": "set-current-view-version", "view-version-id": -1}
-        assert version["view-version"]["schema-id"] == -1
-        _add_version(view, schema["schema"], version["view-version"])
+        schemas = {it["schema-id"]: it for it in view["schemas"]}
+        if added:
+            # Java's server ignores a repeated schema, and then refuses the ID -1.
+            assert all(it["fields"] != added[0]["schema"]["fields"] for it in view["schemas"])
+            schemas = {-1: added[0]["schema"]}
+        _add_version(view, schemas[version["view-version"]["schema-id"]], version["view-version"])
         return self._load_view(namespace, name)
 
     def _drop_view(self, namespace: str, name: str):

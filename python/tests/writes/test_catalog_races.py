@@ -171,6 +171,23 @@ def test_repeated_creation_reports_its_rows_after_a_rename(binary_directory, sta
             assert cluster.connect().execute(sql).rowcount == 2
 
 
+def test_view_with_unchanged_columns_names_its_schema(cluster, connection):
+    """Java's server refuses the schema ID -1 if `add-schema` has added none."""
+    name, bodies = f"db.v{uuid.uuid4().hex}", []
+    cluster.proxy.intercept = lambda it: bodies.append(it.body)
+    connection.execute(f"CREATE VIEW {name} AS SELECT 1 AS a")
+    connection.execute(f"CREATE OR REPLACE VIEW {name} AS SELECT 2 AS a")
+    assert not any(b'"schema-id":-1' in it for it in bodies)
+    assert connection.execute(f"TABLE {name}").fetchall() == [(2,)]
+    connection.execute(f"DROP VIEW {name}")
+
+
+@pytest.mark.xfail(strict=True, raises=errors.InvalidParameterValue, reason="it always stages")
+def test_table_is_created_in_a_catalog_without_staging(cluster, connection):
+    cluster.proxy.intercept = lambda it: (400, {}, b"{}") if b"stage-create" in it.body else None
+    connection.execute(f"CREATE TABLE db.t{uuid.uuid4().hex} (id int)")
+
+
 def test_repeated_rename_and_drop_succeed(cluster, connection):
     names, name = list_names(cluster), create_table(cluster, 1)
     cluster.proxy.intercept = lambda it: repeat_request(it) if is_change(it) else None

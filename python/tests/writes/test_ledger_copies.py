@@ -202,6 +202,22 @@ def test_keyed_write_is_not_repeated_by_a_ledger_that_lacks_its_key(cluster):
     assert list_ids(cluster) == [1, 1]
 
 
+def test_keyed_creation_succeeds_again_on_a_ledger_that_lacks_its_key(cluster):
+    sql = "CREATE TABLE db.t AS SELECT 1 AS id"
+    for name, key, expected in [
+        ("a", "load", "[[1]]"),
+        ("b", "load", "[[1]]"),
+        ("c", "x", "42P07"),
+    ]:
+        cluster.ledger_url = (cluster.directory / name).as_uri()
+        node = cluster.start_node()
+        reply = call_api(node, "/v1/queries", sql=sql, idempotency_key=key)
+        if reply.ok:
+            reply = call_api(node, f"/v1/queries/{reply.json()['query_id']}/result")
+        assert expected in "".join(reply.text.split())
+        assert len(cluster.load_table("db.t").snapshots()) == 1
+
+
 def test_key_of_another_ledger_does_not_discard_other_sql(cluster):
     for value in [1, 2]:
         cluster.ledger_url = (cluster.directory / f"ledger{value}").as_uri()

@@ -145,7 +145,7 @@ impl QueryPlanner {
     /// every caller, which takes minutes.
     pub(crate) async fn plan_query<F: Future<Output = Option<QueryGraph>> + Send>(
         &self,
-        QueryRequest { session, query, parameters, .. }: &QueryRequest,
+        QueryRequest { session, query, parameters, idempotency_key, .. }: &QueryRequest,
         scan_limit_bytes: Option<u64>,
         predictions: Option<&Predictions>,
         find_graph: impl FnOnce(u128) -> F + Send,
@@ -155,8 +155,10 @@ impl QueryPlanner {
         let mut marker = None;
         let planned = if let Some(write) = query.get_write() {
             let session = &self.resolve_current_schema(session, query).await;
-            let planned =
-                self.plan_write(session, query, write, parameters, &tables).boxed().await?;
+            let planned = self
+                .plan_write(session, query, write, parameters, idempotency_key.as_deref(), &tables)
+                .boxed()
+                .await?;
             marker = planned.1;
             Either::Left(planned.0)
         } else if query.is_catalog_query() {

@@ -37,7 +37,7 @@ impl QueryPlanner {
         };
         let tables = SnapshotRecorder::new(&self.tables, &self.system_catalog, session);
         let source = self.describe_source(session, query, parameters, &tables).boxed().shared();
-        let prepared = writer.prepare_write(session, &write, source.clone().boxed()).await?;
+        let prepared = writer.prepare_write(session, &write, source.clone().boxed(), None).await?;
         let mut objects = session.get_temporary_objects()?.clone();
         let Some((namespace, name)) = prepared.get_changed_table() else { return Ok(objects) };
         if earlier.is_some_and(|it| it.namespace != namespace || it.name != name) {

@@ -19,6 +19,7 @@ use shoal_writer::{PreparedWrite, Writer, create_result_schema};
 use super::QueryPlanner;
 use super::resolver::SnapshotRecorder;
 use super::temporary_writes::find_temporary_columns;
+use crate::submission::service::hash_idempotency_key;
 
 impl QueryPlanner {
     pub(super) async fn describe_write(
@@ -54,7 +55,7 @@ impl QueryPlanner {
             return Ok(None);
         };
         Ok(writer
-            .prepare_write(session, write, std::future::pending().boxed())
+            .prepare_write(session, write, std::future::pending().boxed(), None)
             .await?
             .target_columns)
     }
@@ -96,6 +97,7 @@ impl QueryPlanner {
         query: &Query,
         write: &Write,
         parameters: &[ScalarValue],
+        idempotency_key: Option<&str>,
         tables: &SnapshotRecorder<'_>,
     ) -> Result<(PlannedQuery, Option<WriteMarker>)> {
         let policy_tables = self.tables.policy_tables.check_names(session.get_grants()).await?;
@@ -105,10 +107,16 @@ impl QueryPlanner {
             return Ok((planned.await?, None));
         }
         let describe = self.describe_source(session, query, parameters, tables);
-        let prepared = self
-            .get_writer(session, write)?
-            .prepare_write(session, write, describe.boxed())
-            .await?;
+        let writer = self.get_writer(session, write)?;
+        let key = idempotency_key.map(|text| {
+            let parameters = Vec::from_iter(parameters.iter().map(ToString::to_string));
+            writer.create_key_record(
+                hash_idempotency_key(session.get_user(), text),
+                query.get_text(),
+                &parameters,
+            )
+        });
+        let prepared = writer.prepare_write(session, write, describe.boxed(), key).await?;
         self.check_policy_sources(session, &policy_tables, &prepared).await?;
         let rows = match &prepared.target_columns {
             Some(columns) => {

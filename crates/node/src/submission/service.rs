@@ -644,7 +644,7 @@ fn describe_running(header: &QueryHeader, driver: NodeId) -> QueryStatus {
 }
 
 /// The hash is cryptographic, so that no user can choose a key that names another user's query.
-pub(super) fn hash_idempotency_key(user: &str, idempotency_key: &str) -> QueryId {
+pub(crate) fn hash_idempotency_key(user: &str, idempotency_key: &str) -> QueryId {
     let digest = Sha256::new()
         .chain_update((user.len() as u64).to_le_bytes())
         .chain_update(user)

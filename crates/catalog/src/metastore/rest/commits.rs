@@ -11,7 +11,8 @@ use shoal_core::{ErrorKind, Result};
 
 use super::{RestCatalog, encode_namespace};
 use crate::commit::{
-    CatalogChange, CommitError, CommitResult, Committer, MetadataFiles, StoredObject, find_item,
+    CatalogChange, CommitError, CommitResult, Committer, MetadataFiles, StoredObject,
+    find_equal_item, find_item,
 };
 use crate::metastore::{Lookup, Metastore, PreviousLookup, create_service_error};
 use crate::{ObjectKind, get_metadata_directory};
@@ -145,14 +146,19 @@ impl Committer for RestCommitter {
             }
             CatalogChange::PutView { base: Some(base), schema, version } => {
                 let mut version = version.clone();
-                version["schema-id"] = (-1).into();
+                // Java's server refuses the ID -1 after it has ignored a repeated schema.
+                let equal = find_equal_item(&base.metadata["schemas"], schema);
+                version["schema-id"] = equal.map_or(json!(-1), |it| it["schema-id"].clone());
+                let mut updates = Vec::from_iter(
+                    equal.is_none().then(|| json!({"action": "add-schema", "schema": schema})),
+                );
+                updates.extend([
+                    json!({"action": "add-view-version", "view-version": version}),
+                    json!({"action": "set-current-view-version", "view-version-id": -1}),
+                ]);
                 let body = json!({
                     "requirements": [{"type": "assert-view-uuid", "uuid": base.get_uuid()}],
-                    "updates": [
-                        {"action": "add-schema", "schema": schema},
-                        {"action": "add-view-version", "view-version": version},
-                        {"action": "set-current-view-version", "view-version-id": -1},
-                    ],
+                    "updates": updates,
                 });
                 (format_path(ObjectKind::View), Some(body))
             }
