@@ -26,6 +26,8 @@ On a local disk that is atomic (`test_stalled_rename_cannot_overwrite_a_confirme
 **K2.** REST's `dropTable` and `renameTable` have no requirements, and neither Glue's `DeleteTable` nor Hive's `drop_table` has a version. Glue has no rename either.
 There the schema is listed before and after, and the table's UUID under a new name is reported with `40003`. **Open:** if the table is dropped and created again within the
 request's latency, no trace remains. No file is deleted, so the table can be registered again.
+A later look found no detection. A conditional update to a tombstone stops only the clients that load a table before they drop it, and a limit on the request's duration misses fast races.
+Only refusing `DROP` in Glue would close it, which would break programs that the manual supports.
 
 **Tests.** `writes/test_commit_races.py`, `writes/test_catalog_races.py` and `writes/test_hive_commits.py`. The second also tests Glue behind a proxy that enforces `VersionId`.
 
