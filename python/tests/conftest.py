@@ -5,6 +5,7 @@ Binaries come from SHOAL_BIN_DIR (default: target/debug) and `minio` from PATH.
 """
 
 import os
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
@@ -23,6 +24,47 @@ from shoal_check.cluster import (
 from support.s3_server import S3Server
 
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
+
+#: The slowest files, roughly in descending order. A worker runs a whole file, so one of these
+#: that started late would run alone at the end.
+LONG_FILES = [
+    "sql/test_modes.py",
+    "tables/test_incremental_queries.py",
+    "faults/test_node_local_faults.py",
+    "security/test_policies.py",
+    "security/test_policy_plans.py",
+    "faults/test_hand_offs.py",
+    "faults/test_faults.py",
+    "ledger/test_full_store.py",
+    "writes/test_write_outcomes.py",
+    "tools/test_peers.py",
+    "tools/test_target_benchmark.py",
+    "sql/test_coded_expressions.py",
+    "ledger/test_degraded_ledger.py",
+    "writes/test_generated_writes.py",
+    "tools/test_mixed.py",
+    "security/test_teams.py",
+    "faults/test_peer_fill.py",
+    "faults/test_fault_limits.py",
+    "security/test_generated_tenants.py",
+    "faults/test_fault_writes.py",
+    "sql/test_tpch.py",
+    "security/test_hidden_errors.py",
+    "faults/test_zones.py",
+    "faults/test_admission.py",
+    "operations/test_end_to_end.py",
+    "operations/test_alerts.py",
+    "sql/test_tpcds.py",
+    "tables/test_incremental_aggregates.py",
+]
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Put `LONG_FILES` first, and then the files with the most tests."""
+    indexes = {Path(__file__).parent / name: index for index, name in enumerate(LONG_FILES)}
+    test_counts = Counter(item.path for item in items)
+    items.sort(key=lambda it: (indexes.get(it.path, len(indexes)), -test_counts[it.path], it.path))
 
 
 @pytest.fixture(scope="session")

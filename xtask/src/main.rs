@@ -39,6 +39,9 @@ const PROVIDER_PACKAGES: [&str; 2] = ["oidc-provider@9.18.0", "nodejs=24"];
 const SUPERSET_PACKAGES: &str = "apache-superset==6.1.0 psycopg2-binary==2.9.13 flask-caching==2.3.1 rich cachetools \
      connectorx==0.4.6 polars==2.2.0 trino==0.341.0";
 
+const FORMAT_COMMAND: &str = "cargo fmt --all --check";
+const CLIPPY_COMMAND: &str = "cargo clippy --workspace --all-targets --locked -- -D warnings";
+
 /// Each pytest worker starts clusters of its own.
 const CORES_PER_TEST_WORKER: usize = 5;
 
@@ -50,7 +53,8 @@ fn main() -> Result<()> {
         "lint" => {
             repository.install_python_environment()?;
             repository.lint_python()?;
-            repository.lint_rust()
+            repository.run_in(".", FORMAT_COMMAND)?;
+            repository.run_in(".", CLIPPY_COMMAND)
         }
         "test" => {
             thread::scope(|scope| {
@@ -59,7 +63,7 @@ fn main() -> Result<()> {
                     repository.install_tools()?;
                     repository.lint_python()
                 });
-                repository.lint_rust()?;
+                repository.run_in(".", FORMAT_COMMAND)?;
                 repository.build_tests()?;
                 installation.join().expect("the installation does not panic")
             })?;
@@ -193,11 +197,6 @@ impl Repository {
         self.run_in("python", "mypy")
     }
 
-    fn lint_rust(&self) -> Result<()> {
-        self.run_in(".", "cargo fmt --all --check")?;
-        self.run_in(".", "cargo clippy --workspace --all-targets --locked -- -D warnings")
-    }
-
     fn build_tests(&self) -> Result<()> {
         // `--all-targets` resolves the same features as `cargo test`, so the binaries for pytest
         // and the Rust tests share one build of DataFusion.
@@ -207,7 +206,15 @@ impl Repository {
     fn run_tests(&self) -> Result<()> {
         self.run_in(".", "cargo test --workspace --locked")?;
         let worker_count = available_parallelism()?.get().div_ceil(CORES_PER_TEST_WORKER);
-        self.run_in("python", &format!("pytest --numprocesses {worker_count} --dist loadfile"))
+        // `conftest.py` orders the files.
+        let options =
+            format!("--numprocesses {worker_count} --dist loadfile --no-loadscope-reorder");
+        thread::scope(|scope| {
+            // The Python tests mostly wait, so clippy gets the cores that they leave idle.
+            let clippy = scope.spawn(|| self.run_in(".", &format!("nice -n 19 {CLIPPY_COMMAND}")));
+            self.run_in("python", &format!("pytest {options} --durations 20"))?;
+            clippy.join().expect("clippy's thread does not panic")
+        })
     }
 
     /// Runs `command_line` in a directory of the repository, with the installed tools on `PATH`.
