@@ -97,3 +97,43 @@ The reviewer is a model that wrote none of them. It read the changes to the faul
 | The Delta run moved into `test_faults.py` | As strict: both runs have the same arguments and assertions |
 | `test_short_path.py` and `test_query_log_recovery.py` wait on `shoal_queries_finished_total` | Stricter in two tests, which now also require that the client's error counts as no success. The test of an unconfirmed commit has the same count on the new metric, and no longer reads the clients' counter |
 | New tests of copies, waiting batches, loads through peers, a full store, keyed writes and the upgrade | They only add checks. `nearly_all_queries_wait_through_a_short_stall_of_all_nodes` allows 3% of refusals |
+
+## The default configuration
+
+The Python tests had `no-query-sharing`. A model removed it, and counted the shared results of each test of `catalogs`, `ledger`, `memory` and `tables`, and of
+28 other files. In the rest of `clients`, `security`, `sql`, `tools` and `writes`, a test that a shared result has made weaker may remain. Nobody has reviewed this section's changes, or the next one's.
+
+| Find | Change |
+|---|---|
+| `make_distinct` appended a comment, which is not part of a statement's text. So it had no effect, also in five fault tests | The comment follows the first word, and a test checks that nothing is shared |
+| [Reused answers outlasted a file's restoration](bugs/k100-reused-answers-after-repair.md) | Fixed |
+| [Identical queries failed in turn in an outage](bugs/k100-identical-queries-in-an-outage.md) | Fixed |
+| Ten tests repeat a query to fill a cache, to use credentials, to take memory or to measure its input | They use `make_distinct` |
+| `test_stalled_submission_does_not_repeat_the_keys_write` failed once. Probably a hedge passed the held accept record | The proxy holds hedges too. The assertions are the same |
+| In `test_followers_survive_their_leader` the stalled leader finished once. Probably its node was judged slow and forwarded it | That node has `--disable=avoidance`. The assertions are the same |
+| MinIO answered `AccessDenied` in `test_writes_succeed_while_their_directory_is_being_emptied` | It runs only on the stand-in. The other case tested none of Shoal's code |
+
+## The loosened tests of `1ef05d79` and later
+
+| Doubt | Verdict |
+|---|---|
+| K90: deleted expected failures of tables | Those of K9 to K14 had been restored. K78's two are back, with a row among the known issues. One of a finished Spark job beside a failed attempt's file stands for the two Spark cases, which are now refused alike |
+| K91: those of SQL and of a view | Had been restored |
+| K92: the full store that accepted the log's writes | The original case is `test_store_that_is_over_its_quota_by_more_than_the_reserve_is_collected[7]`, which is an ordinary test again |
+| K93: planning may overrun by 5 s | 2 s again, with the former timeout of 3 s |
+| K94: the heavy panel | Had been restored: at 20 CPU-seconds, ten seeds meet the objective, and seed 2 refuses nothing. The others may refuse 2% of all queries |
+| K95: a pool without spill space | Sound as narrowed: only a query of that pool's class is excused |
+| K96: `OperationalError` in the killed-driver mode | It is excused only after the kill. The saved result is checked in any case |
+| K97: inputs that the generators omit | A correlated volatile `WITH` query and an early offset each have an expected failure. The `max_by` case is a bug of Trino. The generators still omit them |
+| K98: 24 files | Sound, as reviewed above. The join above a chain is fixed |
+| K99: `max_queries` in the simulator | True, and unchanged: the limit is in `node`, which it does not run. `test_query_limits.py` and `test_teams.py` check it on real nodes |
+| K99: admission's tests | The recovery after a late queue is back. The shorter queue beside analysts was a rule that no longer exists |
+| K100: `measure_imbalance` | Unchanged. It is a column of a report, and no test's bound |
+| K101: deleted tests | The unreadable manifest is back, and so is `current_schema` in an outage, for `public`. The rest of that test expected a guess, which was WRONG-71. One test of the log's cursor replaces the two of its markers. The test beside a node of format 1 is not restored |
+| K102 | Sound: the missing file is a staging file, the sample is the one that the report states, and the old determinism case is kept beside a new one |
+| K117: two planted bugs survived | Both are in `plant-bugs`, and [are caught](bugs/d8-keys-and-timeouts.md). Each edit still matches once. They were not run again |
+| Light queries beside heavy panels: floors of 90 instead of 150 and 100 | The floor of 150 is back where nothing has been refused. After a refusal, a burst of 177 now waits in part, and must get no refusal at all |
+| Admission's changed setups | Each former setup is back: a heavy shape after its turn, a cheap answer without a heavy query, and keyed queries behind ten others. There a keyed query of 100 ms no longer starts, and neither does one without a key |
+| A state's catch-ups on one node | Two nodes again, beside one. The counts hold for the cluster, or for each node if a request went to the backup |
+| Refuted predictions | Each query is confirmed again, unless it took longer than the check's timeout |
+| Congested links passed with a new traffic model | Sound: the test also passes with the former model, and with one that counts every transfer, as a node does |

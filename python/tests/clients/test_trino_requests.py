@@ -12,7 +12,7 @@ import requests
 import trino
 
 from support.certificates import create_certificate
-from support.local_nodes import PASSWORD, LocalNodes, call_api
+from support.local_nodes import PASSWORD, LocalNodes, call_api, run_query
 from support.nodes import TIMEOUT_SECONDS
 from support.trino_client import ENDLESS_QUERY, NUMBERS, connect_trino, fetch_rows
 
@@ -176,3 +176,13 @@ def test_client_logs_in_over_tls(nodes, tmp_path, monkeypatch):
     options["auth"] = trino.auth.BasicAuthentication("maria", PASSWORD)
     client = connect_trino(nodes.start_node(), "maria", **options)
     assert fetch_rows(client, "SELECT count(*) FROM hr.staff") == [[2]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a POST starts a dashboard's read")
+def test_repeated_post_runs_a_read_once(nodes):
+    node, sql = nodes.start_node(), "SELECT sum(id * random()) FROM hr.staff"
+    # A proxy repeats the request, so the client gets only the second reply.
+    _, reply = (post_statement(node, sql, "dashboard") for _ in range(2))
+    wait_for_page(node, reply.json())
+    listing = f"SELECT count(*) FROM system.queries WHERE query = '{sql}'"
+    assert run_query(node, listing, "dashboard") == [(1,)]

@@ -85,7 +85,9 @@ def test_keyed_queries_have_a_probation(binary_directory, tmp_path):
         assert get_metric(node, ACCEPT_METRIC) == earlier_accept_count + statuses.count(202)
 
 
-@pytest.mark.xfail(strict=True, reason="a probation ends when the last stage starts")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a probation ends when the last stage starts"
+)
 def test_burst_whose_last_stage_proves_heavy_is_refused(binary_directory, tmp_path):
     with LocalNodes(binary_directory, tmp_path) as nodes:
         nodes.write_table("db.t", {"id": range(10)}, file_count=1)

@@ -64,7 +64,11 @@ def test_error_waits_for_a_slow_write_of_its_row(binary_directory, start_stand_i
         wait_until(lambda: statements[-1] in list_rows(nodes, "query"))
 
 
-@pytest.mark.xfail(strict=True, reason="an error waits for a copy of its row for 1 s at most")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="an error waits for a copy of its row for 1 s at most",
+)
 def test_rejection_during_an_outage_outlasts_a_crash(binary_directory, start_stand_in):
     def refuse_log(request, body):
         if request.command == "PUT" and "query_log" in request.path:

@@ -98,7 +98,13 @@ def test_month_frame_in_two_zones_is_not_quadratic(cluster):
 
 @pytest.mark.parametrize(
     "unit",
-    ["DAY", pytest.param("MONTH", marks=pytest.mark.xfail(strict=True, reason="does not stream"))],
+    [
+        "DAY",
+        pytest.param(
+            "MONTH",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="does not stream"),
+        ),
+    ],
 )
 def test_frame_does_not_hold_its_partition(cluster, unit):
     sql = f"""EXPLAIN SELECT count(*) OVER (ORDER BY date_add('day', i, TIMESTAMP '2020-01-01')

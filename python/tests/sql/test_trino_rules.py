@@ -177,7 +177,9 @@ def test_membership_in_a_simplified_filter_uses_equality(cluster, clause):
     assert run_statement(cluster, sql).rows == [[1]]
 
 
-UNCONVERTED = pytest.mark.xfail(strict=True, reason="Trino makes the test a conjunct")
+UNCONVERTED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Trino makes the test a conjunct"
+)
 
 
 # The expected values are those of Trino 434. Only a lookup by `=` misses the row 2.
@@ -207,7 +209,11 @@ def test_membership_uses_equality_where_trino_makes_it_a_conjunct(cluster, query
     assert sorted(it for (it,) in run_statement(cluster, sql).rows) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="Trino parses by a second edition of the time zone database")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Trino parses by a second edition of the time zone database",
+)
 def test_parsed_time_before_1970_has_the_offset_of_trino(cluster):
     sql = "SELECT to_unixtime(from_iso8601_timestamp('1930-01-01'))"
     answer = fetch_answer(cluster.get_http_url(), Case(sql, time_zone="Europe/Amsterdam"))

@@ -533,3 +533,18 @@ def test_recurring_query_becomes_incremental_and_reports_its_own_errors(start_wa
     wallboard.apply_change(lake.append_late_rows)
     with pytest.raises(Exception, match="division by zero"):
         run_query(wallboard.nodes[0][0], panel.format(range=wallboard.advance_range()))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L7: each row's age changes")
+def test_panel_with_an_age_computes_only_the_changed_rows(wallboard):
+    panel = f"SELECT kind, max(now() - at) {FACTS} GROUP BY 1"
+
+    def refresh_panel() -> None:
+        run_query(wallboard.nodes[0][0], panel.format(range=wallboard.advance_range()), "UTC")
+
+    for _ in range(3):
+        refresh_panel()
+    answer_count, row_count = map(wallboard.sum_metric, [ANSWERS, COMPUTED_ROWS])
+    refresh_panel()
+    assert wallboard.sum_metric(ANSWERS) == answer_count + 1
+    assert wallboard.sum_metric(COMPUTED_ROWS) - row_count < LARGE_ROW_COUNT / 20

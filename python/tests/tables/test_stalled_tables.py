@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 
 from support.http_mocks import run_s3_proxy
 from support.local_nodes import LocalNodes, run_query
@@ -119,5 +120,35 @@ def test_stalled_listing_does_not_block_another_table(binary_directory, stand_in
             wait_until(is_stalled.is_set)
             healthy_query = executor.submit(run_query, node, "SELECT id FROM db.events")
             assert healthy_query.result(HEALTHY_QUERY_TIMEOUT_SECONDS) == [(1,)]
+        finally:
+            may_continue.set()
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="PROM-77: they fill the reserve too")
+def test_many_stalled_directories_do_not_block_another_table(binary_directory, stand_in, tmp_path):
+    stand_in.create_bucket(bucket := f"lake-{secrets.token_hex(4)}")
+    names = [f"archive{index}" for index in range(QUERY_COUNT)]
+    for name in [*names, "events"]:
+        (directory := stand_in.root / bucket / "db" / name).mkdir(parents=True)
+        pq.write_table(pa.table({"id": [1]}), directory / "0.parquet")
+    stalled_paths, may_continue = set(), threading.Event()
+
+    def stall_request(request) -> None:
+        if "archive" in request.path:
+            stalled_paths.add(request.path)
+            may_continue.wait()
+
+    with (
+        ThreadPoolExecutor(len(names) + 1) as executor,
+        run_s3_proxy(stand_in, stall_request) as proxy,
+        LocalNodes(binary_directory, tmp_path) as nodes,
+    ):
+        node = start_node_with_catalog(nodes, f"s3://{bucket}", proxy)
+        try:
+            for name in names:
+                executor.submit(run_query, node, f"SELECT id FROM db.{name}")
+            wait_until(lambda: len(stalled_paths) >= SHARED_PERMIT_COUNT)
+            healthy_query = executor.submit(run_query, node, "SELECT id FROM db.events")
+            assert healthy_query.result(3) == [(1,)]
         finally:
             may_continue.set()

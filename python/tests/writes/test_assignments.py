@@ -221,7 +221,9 @@ def test_copied_and_ingested_decimals_keep_their_fixed_scale(cluster, connection
         assert fetch_rows(connection, f"SELECT max(v) FROM {table}") == [(Decimal("12.35"),)]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/d11-numeric-without-precision.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/d11-numeric-without-precision.md"
+)
 @pytest.mark.parametrize("definition", ["(v numeric)", "AS SELECT 0.0 AS v WITH NO DATA"])
 def test_numeric_column_keeps_all_digits_of_a_quotient(connection, definition):
     name, query = create_name(), "SELECT n / 30000.0 AS v FROM generate_series(1, 1) s (n)"
@@ -229,7 +231,9 @@ def test_numeric_column_keeps_all_digits_of_a_quotient(connection, definition):
     assert fetch_rows(connection, f"TABLE {name}") == fetch_rows(connection, query)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/d11-numeric-without-precision.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/d11-numeric-without-precision.md"
+)
 def test_computed_numeric_column_keeps_all_digits_of_a_small_quotient(connection):
     name, query = create_name(), "SELECT n / 30000.0 AS v FROM generate_series(1, 1) s (n)"
     connection.execute(f"CREATE TABLE {name} AS {query}")

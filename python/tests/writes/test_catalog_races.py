@@ -134,7 +134,11 @@ def test_losing_creation_with_if_not_exists_needs_no_other_table(connection, con
     assert connection.execute(f"TABLE {contended_name}").fetchall() == []
 
 
-@pytest.mark.xfail(strict=True, reason="the unavailable table may be the created one, renamed")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the unavailable table may be the created one, renamed",
+)
 def test_losing_creation_needs_no_other_table(cluster, contended_name):
     node = cluster.nodes[0]
     query_id = submit_query(node, f"CREATE TABLE {contended_name} (id int)")
@@ -246,7 +250,11 @@ def test_drop_without_renames_reports_a_swap(cluster, connection):
     drop_without_renames(cluster, connection, name, lambda: swap_tables(cluster, name, next_name))
 
 
-@pytest.mark.xfail(strict=True, reason="K2: the catalog keeps no trace of either drop")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="K2: the catalog keeps no trace of either drop",
+)
 def test_drop_without_renames_reports_a_recreation(cluster, connection):
     name, next_name = create_table(cluster, 1), create_table(cluster, 2)
 

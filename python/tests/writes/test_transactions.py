@@ -186,7 +186,9 @@ def test_pipeline_runs_any_sequence_of_writes(writer, connection, table):
         writer.execute(f"DELETE FROM {table}; SELECT 1 / 0")
 
 
-@pytest.mark.xfail(strict=True, reason="each UPDATE of a batch commits by itself")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="each UPDATE of a batch commits by itself"
+)
 def test_failed_batch_of_updates_changes_nothing(connection, table):
     with pytest.raises(errors.DivisionByZero):
         connection.cursor().executemany(f"UPDATE {table} SET id = 100 / %s", [[25], [0]])
@@ -299,7 +301,9 @@ def test_trino_transaction_refuses_writes(cluster, connection, table):
     assert list_ids(connection, table) == [1, 2, 3]
 
 
-@pytest.mark.xfail(strict=True, reason="REPEATABLE READ pins each table at its first read")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="REPEATABLE READ pins each table at its first read"
+)
 def test_repeatable_read_sees_all_tables_at_one_moment(cluster, connection, table):
     connection.execute(f"CREATE TABLE {table}_copy AS TABLE {table}")
     with cluster.connect() as reader:

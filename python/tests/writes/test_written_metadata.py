@@ -142,7 +142,11 @@ def test_replacements_leave_specs_that_bind_to_the_current_schema(cluster, conne
         assert rows == [(index,)]
 
 
-@pytest.mark.xfail(strict=True, reason="the history keeps a spec whose source column is gone")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the history keeps a spec whose source column is gone",
+)
 def test_replacement_leaves_no_spec_without_its_source(cluster, connection, name):
     connection.execute(f"CREATE TABLE {name} PARTITIONED BY (a) AS SELECT 1 AS a")
     connection.execute(f"CREATE OR REPLACE TABLE {name} AS SELECT 1 AS b")

@@ -62,7 +62,7 @@ fn heavy_panel_is_admitted_only_if_it_meets_the_objective() {
     }
 }
 
-const SHIPPERS: &str = "--workload shippers --nodes 3 --threads 2 --link-megabytes 500 \
+pub(super) const SHIPPERS: &str = "--workload shippers --nodes 3 --threads 2 --link-megabytes 500 \
     --share-loads --warm-up 20 --duration 30";
 
 #[test]

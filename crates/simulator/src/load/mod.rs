@@ -6,6 +6,8 @@
 #[cfg(test)]
 mod admission_tests;
 mod execution;
+#[cfg(test)]
+mod known_bugs;
 mod machine;
 mod report;
 #[cfg(test)]
