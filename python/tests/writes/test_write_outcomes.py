@@ -132,7 +132,7 @@ def test_reload_during_a_write_leaves_its_outcome(cluster, client, new_users):
     try:
         with ThreadPoolExecutor() as executor, hold_requests(node, ".parquet") as has_arrived:
             outcome = executor.submit(client, node, sql, "maria", PASSWORD, None)
-            assert has_arrived.wait(30)
+            assert has_arrived.wait(30), outcome
             cluster.reload_users(node, owner=OWNER, **new_users)
         assert (outcome.result(), cluster.count_rows("db.reloaded")) == (3, 3)
     finally:
