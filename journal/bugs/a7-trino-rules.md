@@ -55,3 +55,6 @@ A node of `1ef05d79` does not know `shoal.locale`, so only another locale than `
 | `NOT IN` over `CROSS JOIN UNNEST` selected, and `DELETE` removed, a row with a NULL field | References that the subquery resolves itself counted as correlation | The optimiser's `is_correlated` decides |
 | `> ALL` of a `TABLESAMPLE` gave no rows | The sample's `random()` had no number, so the copies of the subquery were sampled separately | It is numbered like other volatile calls |
 | A row with NULL matches under `'a' = 'b' OR …` or in an outer join's `ON` | Trino's optimiser makes those conjuncts too | The conjuncts are found in the plan |
+
+**More conjuncts.** 32 further probes against Trino 434 showed how its optimiser moves a conjunct: into both operands of `INTERSECT` and `EXCEPT`, below a window that it partitions, through `coalesce` with NULL, and through
+a projection to an outer join, which it makes inner if the conjunct is not true for NULLs. `filtered_lookups.rs` now does the same. It does not remove unused aggregates first, as Trino does, which is the remaining expected failure.

@@ -24,3 +24,13 @@ scripts that the manual supports. The error's message now counts the writes that
 If a subquery reads the batch's own table, the batch commits first.
 
 **Tests.** `test_failed_batch_of_any_values_inserts_nothing` and the two after it.
+
+## Designs for a batch of `UPDATE`s
+
+None has been built. Each statement must read the effect of the earlier ones and report its own row count, so they cannot become one query.
+
+| Design | Obstacle |
+|---|---|
+| A log of removed positions and new rows in the staged table, read as an overlay on the pinned snapshot | It would work. It needs an overlay with field IDs and row identities, and a commit without a statement's tree. A large `UPDATE` in a pipeline would then count against `--temporary-limit` |
+| Commits to a hidden branch, which `Sync` publishes | The commit protocol finds its snapshot only on `main`, and a lost connection would leave the branch |
+| A rollback after the error | Readers have seen the rows, another writer may have committed since, and a crash skips it |

@@ -11,3 +11,8 @@
 **Tests.** `panic_in_planning_is_an_error`, and the first `time` record of `tests/sql/rare_forms.slt`. No statement is known that panics in the parser, so that guard has no test.
 
 **Cost.** None.
+
+## Arrays of many parts
+
+About 35 calls that build huge values were tried on a node of 512 MiB. Trino's `regexp_extract_all` of 40 million matches ended it. The kernels that split a text or list its matches grew their results without a check.
+They now count them in a `GrowingResult`, which also lets a cancel stop them. A limit on `string_to_array` was tried and removed: it refused arrays that fit. The test is `test_array_of_more_parts_than_fit_in_memory_is_refused`.

@@ -213,8 +213,9 @@ impl Catalog {
     /// total of all queries exceeds the limit. A query keeps its tables' metadata while it is planned,
     /// even if the cache evicts it.
     pub fn charge_metadata(&self, object: &CatalogObject, pinned_bytes: &mut u64) -> Result<()> {
-        let CatalogObject::Table(TableVersions { name, format: Format::Iceberg(metadata, _) }) =
-            object
+        let CatalogObject::Table(TableVersions {
+            name, format: Format::Iceberg(metadata, _), ..
+        }) = object
         else {
             return Ok(());
         };
@@ -312,7 +313,12 @@ impl Member {
             TableState::Other(source) => Format::Other(source.clone(), source.pin_current()),
             TableState::View(view) => return Ok(CatalogObject::View(view)),
         };
-        Ok(CatalogObject::Table(TableVersions { name: format!("{namespace}.{name}"), format }))
+        let name = format!("{namespace}.{name}");
+        Ok(CatalogObject::Table(TableVersions {
+            name,
+            format,
+            default_version: TableVersion::Current,
+        }))
     }
 }
 
@@ -362,6 +368,8 @@ impl CatalogObject {
 pub struct TableVersions {
     name: String,
     format: Format,
+    /// What [`TableVersion::Current`] selects. See [`Self::rewind_to`].
+    default_version: TableVersion,
 }
 
 #[derive(Clone)]
@@ -437,8 +445,26 @@ impl TableVersions {
         }
     }
 
+    /// Returns the Unix times at which an Iceberg table's snapshots became current, by their writers' clocks.
+    pub fn list_commit_times_ms(&self) -> Option<Vec<i64>> {
+        match &self.format {
+            Format::Iceberg(metadata, _) => Some(metadata.list_commit_times()),
+            Format::Other(..) => None,
+        }
+    }
+
+    /// Makes the snapshot of an Iceberg table that was current at `millis` the current one. Returns `None` if
+    /// there was none, if it has expired, or if it has other columns.
+    pub async fn rewind_to(self, millis: i64) -> Result<Option<Self>> {
+        let Format::Iceberg(metadata, manifests) = &self.format else { return Ok(None) };
+        let version = manifests.find_version_with_current_schema(metadata, millis).await?;
+        Ok(version.map(|default_version| Self { default_version, ..self }))
+    }
+
     /// Returns the rows of `version`.
     pub async fn load_table(self, version: &TableVersion) -> Result<Arc<Table>> {
+        let version =
+            if *version == TableVersion::Current { &self.default_version } else { version };
         let format = match self.format {
             Format::Iceberg(metadata, manifests) => {
                 Arc::new(PinnedSnapshot::load(metadata, version, manifests).await?)
@@ -469,6 +495,8 @@ impl TableVersions {
             }
         };
         let metadata = Arc::clone(manifests.complete_metadata(&metadata).await?);
+        let version =
+            if *version == TableVersion::Current { &self.default_version } else { version };
         Ok(Arc::new(MetadataTable::open(self.name, kind, metadata, version, manifests).await?))
     }
 }

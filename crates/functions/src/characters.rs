@@ -12,7 +12,7 @@ use shoal_core::ErrorKind;
 use super::text::format_each;
 use super::{Kernel, get_row};
 use crate::error::wrap_error;
-use crate::result_size::check_result_bytes;
+use crate::result_size::{GrowingResult, check_result_bytes};
 
 /// The metadata key of a text field whose trailing spaces a scan removes.
 pub const PADDED_KEY: &str = "shoal.padded";
@@ -119,10 +119,15 @@ pub const SPLIT: Kernel = Kernel::new("pg.split", |arguments| {
     let (columns, limits) =
         (arguments.get_text_columns()?, arguments.get_primitives::<Int32Type>(2)?);
     let mut results = ListBuilder::new(StringViewBuilder::new());
+    let mut size = GrowingResult::new("split");
     for row in 0..arguments.row_count {
         match get_row(&columns, row).filter(|_| limits.is_valid(row)) {
             Some([text, delimiter]) if !delimiter.is_empty() && limits.value(row) > 0 => {
-                results.append_value(text.splitn(limits.value(row) as usize, delimiter).map(Some));
+                for part in text.splitn(limits.value(row) as usize, delimiter) {
+                    size.add_text(part)?;
+                    results.values().append_value(part);
+                }
+                results.append(true);
             }
             Some(_) => {
                 let message = "split needs a delimiter that is not empty and a positive limit";

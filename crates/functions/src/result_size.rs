@@ -8,6 +8,7 @@ use std::sync::OnceLock;
 use datafusion::common::Result;
 use shoal_core::ErrorKind;
 
+use crate::deadline::check_cancellation;
 use crate::error::wrap_error;
 
 /// For the results of one call on one record batch.
@@ -68,6 +69,34 @@ pub fn check_result_bytes(function_name: &str, size_bytes: usize) -> Result<()> 
 pub fn check_allocation(function_name: &str, size_bytes: usize) -> Result<()> {
     check_result_bytes(function_name, size_bytes)?;
     check_free_memory(function_name, size_bytes)
+}
+
+/// Checks a result that grows in small steps, once for each [`MIN_MEASURED_BYTES`].
+pub(crate) struct GrowingResult {
+    function_name: &'static str,
+    size_bytes: usize,
+    checked_bytes: usize,
+}
+
+impl GrowingResult {
+    pub(crate) fn new(function_name: &'static str) -> Self {
+        Self { function_name, size_bytes: 0, checked_bytes: 0 }
+    }
+
+    /// Adds one element of an array of text.
+    pub(crate) fn add_text(&mut self, text: &str) -> Result<()> {
+        self.add_bytes(size_of::<u128>() + text.len())
+    }
+
+    /// Fails as [`check_free_memory`] does for the sum of all `size_bytes`, or if the query has been stopped.
+    pub(crate) fn add_bytes(&mut self, size_bytes: usize) -> Result<()> {
+        self.size_bytes += size_bytes;
+        if self.size_bytes - self.checked_bytes < MIN_MEASURED_BYTES {
+            return Ok(());
+        }
+        self.checked_bytes = self.size_bytes;
+        check_free_memory(self.function_name, self.size_bytes).and_then(|()| check_cancellation())
+    }
 }
 
 /// Fails if the node has no room for twice `size_bytes`.

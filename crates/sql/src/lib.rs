@@ -38,7 +38,9 @@ pub use parse::{
 pub use pinning::resolve_policy_sources;
 pub use planner::{Description, JSONB_PARAMETER_TYPE, PlannedQuery, SqlPlanner};
 pub use scalar::{LiteralParser, ScalarExpression, TextConverter, compute_comparison_key};
-pub use session::{PinnedObjects, SERVER_VERSION, Session, Setting, StartTimes, TimeZone};
+pub use session::{
+    PinnedObjects, ReadTime, SERVER_VERSION, Session, Setting, StartTimes, TimeZone,
+};
 pub use session::{
     STAGED_TABLE, StagedKind, StagedPhase, StagedWrite, TEMPORARY_NAMESPACE, TableState,
     TemporaryContents, TemporaryObject, TemporaryObjects, TemporaryTable, TemporaryView,

@@ -76,6 +76,13 @@ pub struct Writer {
     running_commits: watch::Sender<()>,
 }
 
+/// Returns the Unix time for metadata: the node's, which is more precise, if the store's confirms it.
+pub fn get_metadata_time_ms(ledger: &Ledger) -> i64 {
+    let store_ms = (ledger.get_store_time().0 / 1000) as i64;
+    let node_ms = Utc::now().timestamp_millis();
+    if CLOCK_OFFSET_RANGE_MS.contains(&(node_ms - store_ms)) { node_ms } else { store_ms }
+}
+
 impl Writer {
     /// Creates the writer, and lets `ledger` end writes through it.
     pub fn new(
@@ -112,11 +119,8 @@ impl Writer {
         KeyRecord::new(key, sql, parameters, (now, now))
     }
 
-    /// Returns the Unix time for metadata: the node's, which is more precise, if the store's confirms it.
     fn get_timestamp_ms(&self) -> i64 {
-        let store_ms = (self.ledger.get_store_time().0 / 1000) as i64;
-        let node_ms = Utc::now().timestamp_millis();
-        if CLOCK_OFFSET_RANGE_MS.contains(&(node_ms - store_ms)) { node_ms } else { store_ms }
+        get_metadata_time_ms(&self.ledger)
     }
 
     /// Returns the access to the files of `plan`. A catalog vends credentials only for a table that exists.

@@ -41,6 +41,14 @@ def test_like_pattern_of_megabytes_needs_no_memory(node):
     assert read_peak_mib(node) < LIMIT_MIB
 
 
+@pytest.mark.parametrize("function", ["regexp_extract_all", "split"])
+def test_array_of_more_parts_than_fit_in_memory_is_refused(node, function):
+    # The large input leaves little memory, so that few parts are built.
+    sql = f"SELECT cardinality({function}(repeat('a', 60000000 * n), 'a')) FROM db.one"
+    with pytest.raises(psycopg.errors.OutOfMemory, match=f"{function} needs"):
+        run_query(node, sql)
+
+
 def test_pattern_whose_groups_do_not_fit_is_refused_before_its_search(node):
     with pytest.raises(psycopg.errors.OutOfMemory, match="a regular expression"):
         run_query(node, "SELECT regexp_match('aa', repeat('(a?)', 10000 * n)) FROM db.one")

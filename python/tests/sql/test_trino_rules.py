@@ -180,6 +180,8 @@ def test_membership_in_a_simplified_filter_uses_equality(cluster, clause):
 UNCONVERTED = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="Trino makes the test a conjunct"
 )
+RANKED = """SELECT a * r FROM (SELECT *, rank() OVER (PARTITION BY {}) r
+    FROM (SELECT a, {{}} m FROM t)) WHERE m"""
 
 
 # The expected values are those of Trino 434. Only a lookup by `=` misses the row 2.
@@ -197,10 +199,21 @@ UNCONVERTED = pytest.mark.xfail(
         ("SELECT n FROM t LEFT JOIN k ON {} AND a = n WHERE n > 0", [1]),
         ("SELECT count(n) FROM t LEFT JOIN k ON {} AND a = n", [2]),
         ("SELECT a FROM t LEFT JOIN k ON a = n AND {} JOIN k j ON j.n = k.n", [1, 2]),
+        ("SELECT n FROM t LEFT JOIN k ON {} AND a = n WHERE n + 1 > 0", [1]),
+        ("SELECT n FROM (SELECT n FROM t LEFT JOIN k ON {} AND a = n) WHERE n > 0", [1]),
+        ("SELECT a FROM t WHERE coalesce(NULL, {})", [1]),
+        ("SELECT n FROM t LEFT JOIN k ON {} AND a = n WHERE n + a > 0", [1]),
+        ("SELECT n FROM t LEFT JOIN k ON {} AND a = n WHERE n = 1 OR n = 2", [1]),
+        ("SELECT n FROM t LEFT JOIN k ON {} AND a = n WHERE n = 2 OR a = 1", [1, 2]),
+        ("SELECT n FROM t LEFT JOIN k ON {} AND a = n WHERE NOT (n = 7)", [1]),
+        ("SELECT a FROM (SELECT n a, true m FROM k EXCEPT SELECT a, {} m FROM t) WHERE m", [2]),
+        (RANKED.format("m"), [1]),
+        (RANKED.format("a"), [1, 2]),
         pytest.param(
-            "SELECT n FROM t LEFT JOIN k ON {} AND a = n WHERE n + 1 > 0", [1], marks=UNCONVERTED
+            "SELECT c FROM (SELECT count(*) FILTER (WHERE {}) c, count(*) d FROM t)",
+            [1],
+            marks=UNCONVERTED,
         ),
-        pytest.param("SELECT a FROM t WHERE coalesce(NULL, {})", [1], marks=UNCONVERTED),
     ],
 )
 def test_membership_uses_equality_where_trino_makes_it_a_conjunct(cluster, query, expected):

@@ -3,6 +3,7 @@
 import itertools
 
 import psycopg
+import pyarrow as pa
 import pytest
 import requests
 import trino
@@ -301,9 +302,6 @@ def test_trino_transaction_refuses_writes(cluster, connection, table):
     assert list_ids(connection, table) == [1, 2, 3]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="REPEATABLE READ pins each table at its first read"
-)
 def test_repeatable_read_sees_all_tables_at_one_moment(cluster, connection, table):
     connection.execute(f"CREATE TABLE {table}_copy AS TABLE {table}")
     with cluster.connect() as reader:
@@ -311,6 +309,42 @@ def test_repeatable_read_sees_all_tables_at_one_moment(cluster, connection, tabl
         ids = list_ids(reader, table)
         connection.execute(f"INSERT INTO {table} VALUES (4); INSERT INTO {table}_copy VALUES (4)")
         assert list_ids(reader, f"{table}_copy") == ids
+
+
+def test_repeatable_read_advances_until_a_table_that_it_has_read_changes(writer, connection, table):
+    second, third, fourth = (f"{table}_{it}" for it in range(3))
+    for name in (second, third):
+        connection.execute(f"CREATE TABLE {name} AS TABLE {table}")
+    writer.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE {table}")
+    connection.execute(f"INSERT INTO {third} VALUES (4); INSERT INTO {second} VALUES (4)")
+    assert list_ids(writer, second) == [1, 2, 3, 4]
+    connection.execute(f"DELETE FROM {second}; DELETE FROM {third}")
+    connection.execute(f"CREATE TABLE {fourth} AS TABLE {table}")
+    assert list_ids(writer, third) == [1, 2, 3, 4]
+    assert find_sqlstate(writer, f"TABLE {fourth}") == "40001"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the commit is dated too early")
+def test_repeatable_read_hides_a_commit_that_was_prepared_earlier(
+    cluster, writer, connection, table
+):
+    other = f"{table}_other"
+    connection.execute(f"CREATE TABLE {other} AS TABLE {table}")
+    with cluster.load_table(other).transaction() as transaction:
+        transaction.append(pa.table({"id": pa.array([4], pa.int32())}))
+        writer.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE {table}")
+        connection.execute(f"INSERT INTO {table} VALUES (4)")
+    assert list_ids(writer, other) == [1, 2, 3]
+
+
+def test_repeatable_read_does_not_replace_a_table_that_it_has_rewound(writer, connection, table):
+    other = f"{table}_other"
+    connection.execute(f"CREATE TABLE {other} AS TABLE {table}")
+    writer.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE {table}")
+    connection.execute(f"INSERT INTO {table} VALUES (4); INSERT INTO {other} VALUES (4)")
+    with pytest.raises(errors.SerializationFailure):
+        writer.execute(f"CREATE OR REPLACE TABLE {other} AS TABLE {other}; COMMIT")
+    assert list_ids(connection, other) == [1, 2, 3, 4]
 
 
 def test_information_schema_omits_a_table_that_its_transaction_dropped(cluster, table):

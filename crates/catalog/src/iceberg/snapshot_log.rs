@@ -60,6 +60,24 @@ impl ManifestCache {
         metadata.find_snapshot_id_at(micros).map(TableVersion::Snapshot)
     }
 
+    /// Returns the snapshot that was current at `millis`, if it exists and has the current schema.
+    pub(crate) async fn find_version_with_current_schema(
+        &self,
+        metadata: &Arc<TableMetadata>,
+        millis: i64,
+    ) -> Result<Option<TableVersion>> {
+        let metadata = self.complete_metadata(metadata).await?;
+        let time = TableVersion::AsOf { micros: millis.saturating_mul(1000) };
+        let version = match self.resolve_time(metadata, &time).await {
+            Err(Error { kind: ErrorKind::InvalidParameter, .. }) => return Ok(None),
+            version => version?,
+        };
+        let snapshot = metadata.select_snapshot(&version).ok().flatten();
+        let has_current_schema =
+            |it: &Snapshot| it.schema_id.is_none_or(|id| id == metadata.current_schema_id);
+        Ok(snapshot.is_some_and(has_current_schema).then_some(version))
+    }
+
     /// Loads the superseded metadata file that was current at `millis`. If a metadata log starts
     /// later, the search continues in the log of its oldest file.
     async fn load_version_at(
@@ -107,6 +125,10 @@ impl ManifestCache {
 }
 
 impl TableMetadata {
+    pub(crate) fn list_commit_times(&self) -> Vec<i64> {
+        self.snapshot_log.iter().map(|entry| entry.timestamp_ms).collect()
+    }
+
     /// The log, unlike the snapshots' own timestamps, accounts for rollbacks and branches.
     pub(super) fn find_snapshot_id_at(&self, micros: i64) -> Result<i64> {
         let millis = micros.div_euclid(1000);

@@ -14,18 +14,31 @@ use super::lookarounds::{Lookarounds, inline_lookarounds};
 use super::read_option;
 use super::syntax::{create_pattern_error, create_syntax_error, reserve_tree_memory};
 use super::tester::{Tester, count_positions};
+use crate::result_size::GrowingResult;
 use crate::{Arguments, Kernel, get_row};
 
 /// `(text, pattern, group number) -> text`: that group of the first match.
 pub const EXTRACT: Kernel = Kernel::new("pg.regexp_extract", |arguments| {
     let mut results = StringViewBuilder::new();
-    for_each_row(arguments, |groups| results.append_option(groups.and_then(|it| it.next()?)))?;
+    for_each_row(arguments, |groups| {
+        results.append_option(groups.and_then(|it| it.next()?));
+        Ok(())
+    })?;
     Ok(Arc::new(results.finish()))
 });
 /// `(text, pattern, group number) -> text[]`: that group of each match.
 pub const EXTRACT_ALL: Kernel = Kernel::new("pg.regexp_extract_all", |arguments| {
     let mut results = ListBuilder::new(StringViewBuilder::new());
-    for_each_row(arguments, |groups| results.append_option(groups))?;
+    let mut size = GrowingResult::new("regexp_extract_all");
+    for_each_row(arguments, |groups| {
+        let is_valid = groups.is_some();
+        for group in groups.into_iter().flatten() {
+            size.add_text(group.unwrap_or_default())?;
+            results.values().append_option(group);
+        }
+        results.append(is_valid);
+        Ok(())
+    })?;
     Ok(Arc::new(results.finish()))
 });
 
@@ -135,20 +148,19 @@ fn write_escape(pattern: &mut String, escaped: Option<char>) {
 /// Calls `visit` for each row with the selected group of each match, unless an argument is NULL.
 fn for_each_row(
     arguments: &Arguments,
-    mut visit: impl FnMut(Option<&mut dyn Iterator<Item = Option<&str>>>),
+    mut visit: impl FnMut(Option<&mut dyn Iterator<Item = Option<&str>>>) -> Result<()>,
 ) -> Result<()> {
     let (texts, numbers) = (arguments.get_text_columns()?, read_option(arguments, 2, "group", 0)?);
     arguments.for_each_compiled(1, Pattern::compile, |row, pattern| {
         let (Some([text]), Some(pattern), Some(number)) =
             (get_row(&texts, row), pattern, numbers[row])
         else {
-            visit(None);
-            return Ok(());
+            return visit(None);
         };
         if number >= pattern.regex.captures_len() {
             return Err(create_pattern_error(format!("there is no group {number}")));
         }
         let get_group = |captures: Captures| captures.get_group(number).map(|span| &text[span]);
-        pattern.apply(text, |matches| visit(Some(&mut matches.map(get_group))))
+        pattern.apply(text, |matches| visit(Some(&mut matches.map(get_group))))?
     })
 }

@@ -30,7 +30,7 @@ use self::tester::{Tester, count_positions};
 use super::{Arguments, Kernel};
 use crate::deadline::check_cancellation;
 use crate::error::wrap_error;
-use crate::result_size::{MAX_RESULT_BYTES, check_free_memory, check_result_bytes};
+use crate::result_size::{GrowingResult, MAX_RESULT_BYTES, check_free_memory, check_result_bytes};
 
 /// A Unicode class that is repeated 255 times, which PostgreSQL allows, exceeds the default of 10 MiB.
 const MAX_COMPILED_BYTES: usize = 32 << 20;
@@ -71,12 +71,21 @@ pub const MATCH: Kernel = Kernel::new("pg.regexp_match", |arguments| {
 /// `(text, pattern, flags) -> text[][]`: as [`MATCH`], and for every match with the flag `g`.
 pub const MATCHES: Kernel = Kernel::new("pg.regexp_matches", |arguments| {
     let mut results = ListBuilder::new(ListBuilder::new(StringViewBuilder::new()));
-    for_each_row(arguments, |_, row| {
-        results.append_option(row.map(|(text, pattern)| {
-            let matches =
-                pattern.find_matches(text).take(if pattern.is_global { usize::MAX } else { 1 });
-            matches.map(move |groups| Some(list_group_texts(text, groups)))
-        }));
+    let mut size = GrowingResult::new("the list of a pattern's matches");
+    try_for_each_row(arguments, |_, row| {
+        if let Some((text, pattern)) = row {
+            for groups in
+                pattern.find_matches(text).take(if pattern.is_global { usize::MAX } else { 1 })
+            {
+                for group in list_group_texts(text, groups) {
+                    size.add_text(group.unwrap_or_default())?;
+                    results.values().values().append_option(group);
+                }
+                results.values().append(true);
+            }
+        }
+        results.append(row.is_some());
+        Ok(())
     })?;
     Ok(Arc::new(results.finish()))
 });
@@ -113,12 +122,14 @@ pub const POSITION: Kernel = Kernel::new("pg.regexp_instr", |arguments| {
 /// `(text, pattern, flags) -> text[]`.
 pub const SPLIT: Kernel = Kernel::new("pg.regexp_split", |arguments| {
     let mut results = ListBuilder::new(StringViewBuilder::new());
-    for_each_row(arguments, |_, row| {
+    let mut size = GrowingResult::new("regexp_split");
+    try_for_each_row(arguments, |_, row| {
         if let Some((text, pattern)) = row {
             let mut start = 0;
             for span in pattern.find_matches(text).filter_map(|groups| groups[0]) {
                 // An empty match at either end, or right after another match, divides nothing.
                 if span.end > start && span.start < text.len() {
+                    size.add_text(&text[start..span.start])?;
                     results.values().append_value(&text[start..span.start]);
                     start = span.end;
                 }
@@ -126,6 +137,7 @@ pub const SPLIT: Kernel = Kernel::new("pg.regexp_split", |arguments| {
             results.values().append_value(&text[start..]);
         }
         results.append(row.is_some());
+        Ok(())
     })?;
     Ok(Arc::new(results.finish()))
 });
@@ -298,18 +310,28 @@ fn for_each_row(
     arguments: &Arguments,
     mut visit: impl FnMut(usize, Option<(&str, &Pattern)>),
 ) -> Result<()> {
+    try_for_each_row(arguments, |index, row| {
+        visit(index, row);
+        Ok(())
+    })
+}
+
+fn try_for_each_row(
+    arguments: &Arguments,
+    mut visit: impl FnMut(usize, Option<(&str, &Pattern)>) -> Result<()>,
+) -> Result<()> {
     let columns = arguments.get_text_columns::<3>()?;
     let mut compiled: Option<([&str; 2], Pattern)> = None;
     for row in 0..arguments.row_count {
         let Some([text, pattern, flags]) = super::get_row(&columns, row) else {
-            visit(row, None);
+            visit(row, None)?;
             continue;
         };
         if compiled.as_ref().is_none_or(|(source, _)| *source != [pattern, flags]) {
             check_cancellation()?;
             compiled = Some(([pattern, flags], Pattern::compile(pattern, flags)?));
         }
-        visit(row, compiled.as_ref().map(|(_, pattern)| (text, pattern)));
+        visit(row, compiled.as_ref().map(|(_, pattern)| (text, pattern)))?;
         compiled.iter().try_for_each(|(_, pattern)| pattern.tester.take_error())?;
     }
     Ok(())

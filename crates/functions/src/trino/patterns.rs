@@ -11,7 +11,7 @@ use super::pattern_syntax::translate_pattern;
 use super::value::Value;
 use super::{create_argument_error, create_unsupported_error, expect_count, map_rows};
 use crate::regex::java::Pattern;
-use crate::result_size::check_allocation;
+use crate::result_size::{GrowingResult, check_allocation, check_result_bytes};
 use crate::{Arguments, Kernel};
 
 /// Matches `[:name:]`, or `[:` within a bracket. `[:.]` is an ordinary bracket, and an escaped `[` opens none.
@@ -52,21 +52,18 @@ pub(super) const KERNELS: &[Kernel] = &[
                 .filter_map(|it| it.get_group(0))
                 .map(|it| it.range())
                 .chain(std::iter::once(text.len()..0));
-            Ok(spans
-                .map(|span| &text[std::mem::replace(&mut start, span.end)..span.start])
-                .collect())
+            let parts =
+                spans.map(|span| &text[std::mem::replace(&mut start, span.end)..span.start]);
+            collect_elements("regexp_split", parts.map(Value::from))
         })
     }),
     // The groups of each match.
     Kernel::new("pg.trino_regexp_groups", |it| {
         map_matches(it, |text, matches, _| {
-            Ok(matches
-                .map(|captures| {
-                    Value::from_iter(
-                        captures.iter().skip(1).map(|group| group.map(|span| &text[span])),
-                    )
-                })
-                .collect())
+            let groups = matches.map(|captures| {
+                Value::from_iter(captures.iter().skip(1).map(|group| group.map(|span| &text[span])))
+            });
+            collect_elements("the list of a pattern's matches", groups)
         })
     }),
     // `(…, replacement)`.
@@ -82,6 +79,14 @@ pub(super) const KERNELS: &[Kernel] = &[
         })
     }),
 ];
+
+fn collect_elements(
+    function_name: &'static str,
+    elements: impl Iterator<Item = Value>,
+) -> Result<Value> {
+    let mut result = GrowingResult::new(function_name);
+    elements.map(|it| result.add_bytes(it.estimate_size_bytes()).map(|()| it)).collect()
+}
 
 fn map_matches(
     arguments: &Arguments,
@@ -141,6 +146,7 @@ fn write_replacement(
         };
         let (number, length) = group.ok_or_else(create_error)?;
         *output += captures.get_group(number).map_or("", |span| &text[span]);
+        check_result_bytes("regexp_replace", output.len())?;
         rest = &operand[length..];
     }
     *output += rest;

@@ -6,6 +6,7 @@ pub(crate) mod metadata;
 pub(crate) mod new_files;
 mod policy_tables;
 pub(crate) mod predictions;
+mod repeatable_read;
 pub(crate) mod resolver;
 pub(crate) mod saved_relations;
 mod staged_writes;

@@ -31,6 +31,7 @@ use crate::planning::policy_tables::{
     check_replaced_columns, derive_row_visibility, may_be_same_object,
 };
 use crate::planning::predictions::Predictions;
+use crate::planning::repeatable_read::pin_in_transaction;
 use crate::planning::staged_writes::find_staged_table;
 
 /// A qualified namespace and a name in it.
@@ -161,18 +162,13 @@ impl<'a> SnapshotRecorder<'a> {
         let pin_object = || async {
             let kept =
                 self.session.get_pinned_objects().filter(|_| scope == ReadScope::Transaction);
-            let object = match kept.and_then(|objects| objects.find_object(&key)) {
-                Some(object) => object,
-                None => match self.predictions {
-                    Some(predictions) => predictions.pin_object(namespace, name).await?,
-                    None => self.tables.catalog.pin_object(namespace, name).await?,
-                },
+            let object = match (kept, self.predictions) {
+                (Some(kept), _) => Box::pin(pin_in_transaction(self.tables, kept, &key)).await?,
+                (None, Some(predictions)) => predictions.pin_object(namespace, name).await?,
+                (None, None) => self.tables.catalog.pin_object(namespace, name).await?,
             };
             self.tables.catalog.charge_metadata(&object, &mut self.pinned_bytes.lock())?;
-            if kept.is_some() {
-                object.pin_all_files().await?;
-            }
-            Result::<_>::Ok(kept.map_or(object.clone(), |it| it.insert_object(&key, object)))
+            Result::<_>::Ok(object)
         };
         let object = lookup.get_or_try_init(pin_object).await?;
         // A view binds its columns by the one ID that `find_pinned_table` gives for a name.

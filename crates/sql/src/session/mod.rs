@@ -16,7 +16,7 @@ use shoal_core::{Error, ErrorKind, Grants, Result, UserKey, WorkloadClass, split
 pub use shoal_functions::time_zone::TimeZone;
 
 use self::catalogs::CATALOG_SETTING;
-pub use self::pinned_objects::PinnedObjects;
+pub use self::pinned_objects::{PinnedObjects, ReadTime};
 use self::settings::{DEFINITIONS, find_definition, parse_name_list, parse_timeout};
 pub use self::staged_write::{STAGED_TABLE, StagedKind, StagedPhase, StagedWrite, TableState};
 pub use self::temporary_objects::{

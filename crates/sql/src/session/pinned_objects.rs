@@ -4,22 +4,53 @@ use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
+use futures::lock::{Mutex as AsyncMutex, MutexGuard};
+
 /// A namespace and a name in it.
 type ObjectName = (String, String);
 
 /// The catalog's objects as a transaction first saw them. Clones share them.
 #[derive(Clone, Debug, Default)]
-pub struct PinnedObjects(Arc<Mutex<BTreeMap<ObjectName, Box<dyn Any + Send + Sync>>>>);
+pub struct PinnedObjects {
+    objects: Arc<Mutex<BTreeMap<ObjectName, Box<dyn Any + Send + Sync>>>>,
+    read_time: Arc<AsyncMutex<ReadTime>>,
+}
+
+/// The moment at which all pinned objects were current, in Unix milliseconds.
+#[derive(Clone, Copy, Debug, Default)]
+pub enum ReadTime {
+    /// No object is pinned.
+    #[default]
+    Unset,
+    /// No pinned table is known to have changed since, so it may advance.
+    Open(i64),
+    /// A pinned table has changed since.
+    Fixed(i64),
+}
 
 impl PinnedObjects {
+    /// The caller holds the lock while it pins a further object.
+    pub async fn lock_read_time(&self) -> MutexGuard<'_, ReadTime> {
+        self.read_time.lock().await
+    }
+
+    /// Returns all that [`Self::insert_object`] has stored.
+    pub fn list_objects<T: Any + Clone>(&self) -> Vec<(ObjectName, T)> {
+        let objects = self.objects.lock().expect("no holder panics");
+        let entries = objects
+            .iter()
+            .filter_map(|(name, it)| Some((name.clone(), it.downcast_ref::<T>()?.clone())));
+        entries.collect()
+    }
+
     /// Returns what [`Self::insert_object`] stored for `name`.
     pub fn find_object<T: Any + Clone>(&self, name: &ObjectName) -> Option<T> {
-        self.0.lock().expect("no holder panics").get(name)?.downcast_ref().cloned()
+        self.objects.lock().expect("no holder panics").get(name)?.downcast_ref().cloned()
     }
 
     /// Stores `object` unless `name` has one, and returns the stored one.
     pub fn insert_object<T: Any + Clone + Send + Sync>(&self, name: &ObjectName, object: T) -> T {
-        let mut objects = self.0.lock().expect("no holder panics");
+        let mut objects = self.objects.lock().expect("no holder panics");
         let stored = objects.entry(name.clone()).or_insert(Box::new(object));
         stored.downcast_ref::<T>().expect("all objects have one type").clone()
     }

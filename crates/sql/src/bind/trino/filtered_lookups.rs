@@ -6,14 +6,23 @@
 use std::mem;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{Column, DFSchema, Result, ScalarValue};
+use datafusion::common::{Column, DFSchema, DFSchemaRef, NullEquality, Result, ScalarValue};
 use datafusion::logical_expr::expr::InSubquery;
-use datafusion::logical_expr::{BinaryExpr, Distinct, Expr, Join, JoinType, LogicalPlan, Operator};
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{
+    BinaryExpr, Distinct, Expr, ExprSchemable, Join, JoinType, LogicalPlan, Operator, lit,
+};
 use itertools::Itertools;
+use shoal_functions::{Kernel, numeric};
 
-use crate::optimize::plans::{grow_stack, simplify_expression};
+use crate::bind::expression::functions::count_nodes;
+use crate::optimize::plans::{grow_stack, list_columns, replace_columns, simplify_expression};
 use crate::types::is_constant;
 use crate::types::trino::require_equality;
+
+/// Nested projections can double a conjunct at each level.
+const MAX_SUBSTITUTED_NODE_COUNT: usize = 1024;
+const ARITHMETIC_KERNELS: [Kernel; 3] = [numeric::ADD, numeric::MULTIPLY, numeric::SUBTRACT];
 
 /// Makes each such test in `plan` compare by `=`.
 pub(in crate::bind) fn rewrite_filtered_lookups(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -22,11 +31,7 @@ pub(in crate::bind) fn rewrite_filtered_lookups(plan: LogicalPlan) -> Result<Log
 
 /// `conjuncts` read the columns of `plan`, and are true in each row that is needed.
 fn push_conjuncts(plan: LogicalPlan, mut conjuncts: Vec<Expr>) -> Result<LogicalPlan> {
-    let find_index = |it: &Expr| plan.schema().maybe_index_of_column(it.try_as_col()?);
-    let indexes = conjuncts.iter().filter_map(find_index).collect_vec();
-    let select_conjuncts = |exprs: &[Expr]| {
-        indexes.iter().filter_map(|it| exprs.get(*it)).flat_map(list_conjuncts).collect_vec()
-    };
+    let select_conjuncts = |exprs: &[Expr]| substitute_columns(&conjuncts, plan.schema(), exprs);
     let mut input_conjuncts = Vec::new();
     match &plan {
         LogicalPlan::Filter(filter) => conjuncts.extend(list_conjuncts(&filter.predicate)),
@@ -39,10 +44,12 @@ fn push_conjuncts(plan: LogicalPlan, mut conjuncts: Vec<Expr>) -> Result<Logical
         LogicalPlan::Join(join) => conjuncts = list_join_conjuncts(join, conjuncts),
         LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
             for input in plan.inputs() {
-                let columns = indexes.iter().map(|it| input.schema().qualified_field(*it).into());
-                input_conjuncts.push(columns.collect_vec());
+                input_conjuncts.push(select_conjuncts(&list_columns(input.schema())));
             }
         }
+        LogicalPlan::Window(window) => conjuncts.retain(|conjunct| {
+            window.window_expr.iter().all(|call| is_partition_condition(conjunct, call))
+        }),
         LogicalPlan::Distinct(Distinct::All(_)) | LogicalPlan::Sort(_) | LogicalPlan::Unnest(_) => {
         }
         _ => conjuncts.clear(),
@@ -67,6 +74,32 @@ fn push_conjuncts(plan: LogicalPlan, mut conjuncts: Vec<Expr>) -> Result<Logical
     .data()
 }
 
+/// Returns those `conjuncts` that read only the first columns of `schema`, as conditions on their `values`.
+fn substitute_columns(conjuncts: &[Expr], schema: &DFSchema, values: &[Expr]) -> Vec<Expr> {
+    let has_value =
+        |it: &Column| schema.maybe_index_of_column(it).is_some_and(|it| it < values.len());
+    let substitute = |conjunct: &Expr| {
+        let condition = replace_columns(conjunct.clone(), schema, values).ok()?;
+        match conjunct {
+            Expr::Column(_) => Some(list_conjuncts(&condition)),
+            _ => (count_nodes(&condition) <= MAX_SUBSTITUTED_NODE_COUNT).then(|| vec![condition]),
+        }
+    };
+    let conjuncts = conjuncts.iter().filter(|it| it.column_refs().into_iter().all(has_value));
+    conjuncts.filter_map(substitute).flatten().collect()
+}
+
+/// Returns whether `conjunct` reads only keys by which the window function `call` is partitioned.
+fn is_partition_condition(conjunct: &Expr, call: &Expr) -> bool {
+    match call {
+        Expr::Alias(alias) => is_partition_condition(conjunct, &alias.expr),
+        Expr::WindowFunction(call) => (conjunct.column_refs().into_iter()).all(|column| {
+            call.params.partition_by.iter().any(|it| it.try_as_col() == Some(column))
+        }),
+        _ => false,
+    }
+}
+
 fn find_filter(call: &Expr) -> Option<&Expr> {
     match call {
         Expr::Alias(alias) => find_filter(&alias.expr),
@@ -78,9 +111,8 @@ fn find_filter(call: &Expr) -> Option<&Expr> {
 /// Adds to `conjuncts`, which are above `join`, those of its condition that filter an input.
 fn list_join_conjuncts(join: &Join, mut conjuncts: Vec<Expr>) -> Vec<Expr> {
     let inputs = [&join.left, &join.right].map(|it| it.schema());
-    let is_rejected = |input: &DFSchema| {
-        conjuncts.iter().flat_map(list_non_null_columns).any(|it| input.has_column(it))
-    };
+    let is_rejected =
+        |input: &DFSchema| conjuncts.iter().any(|it| rejects_nulls(it, &join.schema, input));
     let keeps_left = matches!(join.join_type, JoinType::Left | JoinType::Full);
     let keeps_right = matches!(join.join_type, JoinType::Right | JoinType::Full);
     let kept_inputs =
@@ -93,21 +125,57 @@ fn list_join_conjuncts(join: &Join, mut conjuncts: Vec<Expr>) -> Vec<Expr> {
     let is_test = |it: &Expr| matches!(it, Expr::InSubquery(_) | Expr::Column(_));
     let own_conjuncts = join.filter.iter().flat_map(list_conjuncts);
     conjuncts.extend(own_conjuncts.filter(|it| is_test(it) && !reads_kept_input(it)));
+    // Trino filters both operands of `INTERSECT` and `EXCEPT`.
+    if join.null_equality == NullEquality::NullEqualsNull {
+        let keys = join.on.iter().filter(|it| conjuncts.contains(&it.0)).map(|it| it.1.clone());
+        conjuncts.extend(keys.collect_vec());
+    }
     conjuncts
 }
 
-fn list_non_null_columns(conjunct: &Expr) -> Vec<&Column> {
-    let operands = match conjunct {
-        Expr::BinaryExpr(it) if it.op.returns_null_on_null() => vec![&*it.left, &it.right],
-        Expr::InList(test) => vec![&*test.expr],
-        Expr::IsNotNull(operand) => vec![&**operand],
-        _ => vec![conjunct],
+/// Returns whether `condition` is false or NULL if all columns of `input` are NULL.
+fn rejects_nulls(condition: &Expr, schema: &DFSchemaRef, input: &DFSchema) -> bool {
+    let replace_column = |node: Expr| match &node {
+        Expr::Column(column) if input.has_column(column) => {
+            Ok(Transformed::yes(lit(ScalarValue::try_from(node.get_type(schema)?)?)))
+        }
+        _ => Ok(Transformed::no(node)),
     };
-    operands.into_iter().filter_map(Expr::try_as_col).collect()
+    grow_stack(|| match condition {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
+            rejects_nulls(left, schema, input) && rejects_nulls(right, schema, input)
+        }
+        _ if !condition.column_refs().iter().any(|it| input.has_column(it)) => false,
+        _ if propagates_nulls(condition, input) => true,
+        _ => {
+            let value = condition.clone().transform_up(replace_column);
+            let value = value.map(|it| simplify_expression(it.data, schema));
+            matches!(value, Ok(Expr::Literal(it, _)) if it != ScalarValue::from(true))
+        }
+    })
+}
+
+/// Returns whether `expr` is NULL if all columns of `input` are, by the rules of operators alone.
+fn propagates_nulls(expr: &Expr, input: &DFSchema) -> bool {
+    let operands = match expr {
+        Expr::Column(column) => return input.has_column(column),
+        Expr::BinaryExpr(it) if it.op.returns_null_on_null() => vec![&*it.left, &it.right],
+        Expr::Cast(cast) => vec![&*cast.expr],
+        Expr::InSubquery(test) if !test.negated => vec![&*test.expr],
+        Expr::Not(operand) if !matches!(**operand, Expr::InSubquery(_)) => vec![&**operand],
+        Expr::ScalarFunction(call) if ARITHMETIC_KERNELS.iter().any(|it| it.is_called_by(expr)) => {
+            call.args.iter().collect()
+        }
+        _ => Vec::new(),
+    };
+    operands.into_iter().any(|it| grow_stack(|| propagates_nulls(it, input)))
 }
 
 fn list_conjuncts(condition: &Expr) -> Vec<Expr> {
-    find_conjuncts(condition, true).unwrap_or_default()
+    let is_disjunction =
+        |it: &&Expr| matches!(it, Expr::BinaryExpr(BinaryExpr { op: Operator::Or, .. }));
+    let disjunctions = split_conjunction(condition).into_iter().filter(is_disjunction).cloned();
+    find_conjuncts(condition, true).into_iter().flatten().chain(disjunctions).collect()
 }
 
 /// Returns the tests that are true if `condition` has the value `expected`, or `None` if it never has.
@@ -137,9 +205,19 @@ fn find_conjuncts(condition: &Expr, expected: bool) -> Option<Vec<Expr>> {
             }
             case.else_expr.as_ref().map_or(Some(Vec::new()), |it| find_conjuncts(it, expected))
         }
+        Expr::ScalarFunction(call)
+            if call.name() == "coalesce"
+                && let Ok(value) = call
+                    .args
+                    .iter()
+                    .filter(|it| evaluate_condition(it) != Some(None))
+                    .exactly_one() =>
+        {
+            find_conjuncts(value, expected)
+        }
         _ if evaluate_condition(condition) == Some(Some(!expected)) => None,
         Expr::InSubquery(_) => Some(Vec::new()),
-        _ => Some(Vec::from_iter(expected.then(|| condition.clone()))),
+        _ => Some(vec![if expected { condition.clone() } else { !condition.clone() }]),
     })
 }
 
