@@ -108,7 +108,7 @@ The Python tests had `no-query-sharing`. A model removed it, and counted the sha
 | `make_distinct` appended a comment, which is not part of a statement's text. So it had no effect, also in five fault tests | The comment follows the first word, and a test checks that nothing is shared |
 | [Reused answers outlasted a file's restoration](bugs/k100-reused-answers-after-repair.md) | Fixed |
 | [Identical queries failed in turn in an outage](bugs/k100-identical-queries-in-an-outage.md) | Fixed |
-| Ten tests repeat a query to fill a cache, to use credentials, to take memory or to measure its input | They use `make_distinct` |
+| Eleven tests repeat a query to fill a cache, to use credentials, to take memory or to measure its input | They use `make_distinct` |
 | `test_stalled_submission_does_not_repeat_the_keys_write` failed once. Probably a hedge passed the held accept record | The proxy holds hedges too. The assertions are the same |
 | In `test_followers_survive_their_leader` the stalled leader finished once. Probably its node was judged slow and forwarded it | That node has `--disable=avoidance`. The assertions are the same |
 | MinIO answered `AccessDenied` in `test_writes_succeed_while_their_directory_is_being_emptied` | It runs only on the stand-in. The other case tested none of Shoal's code |
