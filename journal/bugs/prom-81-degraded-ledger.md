@@ -9,11 +9,6 @@
 
 Both tests failed before.
 
-**Limit.** The deadline is still missed if reads take over a 24th of the timeout, or become slow only after the lookups that follow the takeover.
-
-**Open**, with expected failures. No fix was tried, for lack of time.
-
-- A second outage of the store can delay a driver's release beyond 5 s after its hand-off. It then counts as lost, and a long query fails with `57P02`.
-  The ledger's records do not distinguish that from a driver that was cut off alone.
+Slower ledgers, and a release that a second outage delays, are in `e1-slow-ledger-and-second-outage.md`.
 
 **A regression.** A second tester (a model) throttled two of the 16 prefixes of `results/`, and at times every node withdrew. A failed commit now counts only if no other commit of the node succeeded meanwhile (`test_one_throttled_manifest_withdraws_no_node`).

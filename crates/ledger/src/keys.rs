@@ -103,6 +103,10 @@ pub(crate) fn format_release(query_id: QueryId, epoch: u32) -> String {
     format!("{PROGRESS}/{query_id}/released-{epoch}")
 }
 
+pub(crate) fn format_outage_marker(query_id: QueryId, epoch: u32) -> String {
+    format!("{PROGRESS}/{query_id}/outage-{epoch}")
+}
+
 pub(crate) fn format_crash_marker(query_id: QueryId, node_id: NodeId) -> String {
     format!("{PROGRESS}/{query_id}/endangered-{node_id}")
 }
@@ -211,6 +215,9 @@ fn reformat_query_key(key: &str) -> Option<String> {
             format_checkpoint(id.parse().ok()?, epoch.parse().ok()?)
         }
         [PROGRESS, id, "released", epoch] => format_release(id.parse().ok()?, epoch.parse().ok()?),
+        [PROGRESS, id, "outage", epoch] => {
+            format_outage_marker(id.parse().ok()?, epoch.parse().ok()?)
+        }
         [PROGRESS, id, "endangered", node] => {
             format_crash_marker(id.parse().ok()?, parse_node_id(node)?)
         }

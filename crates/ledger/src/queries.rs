@@ -30,6 +30,7 @@ const MIN_CHECKED_COMMIT_AGE: Duration = Duration::from_secs(1);
 
 /// What the ledger knows of a query.
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "a lookup is short-lived, and never in a collection")]
 pub enum Lookup {
     /// The query was never accepted, or its retention period has ended.
     Unknown,
@@ -60,6 +61,10 @@ pub struct RunningQuery {
     pub endangered_nodes: Vec<NodeId>,
     /// The latency of the faster of two reads of the manifest.
     pub read_latency: Duration,
+    /// The time by which the silences and `time_since_loss` are out of date. See [`Ledger::update_staleness`].
+    pub staleness: Duration,
+    /// The uptime at which those were measured.
+    listed_at: Duration,
     latest_checkpoint_key: Option<String>,
     encoded_graph: Bytes,
 }
@@ -137,7 +142,13 @@ impl Ledger {
         }
         let Some(mut running) = running else { return self.look_up_format_1(query_id).await };
         running.read_latency = running.read_latency.min(self.store.get_uptime() - reread_at);
+        self.update_staleness(&mut running);
         Ok(self.look_up_if_expired(&running.header).await?.unwrap_or(Lookup::Running(running)))
+    }
+
+    /// Sets [`RunningQuery::staleness`] of a `query` that this ledger has returned.
+    pub fn update_staleness(&self, query: &mut RunningQuery) {
+        query.staleness = self.store.get_uptime() - query.listed_at;
     }
 
     /// An ID of format 1 is random, and so may seem to have a period.
@@ -213,13 +224,21 @@ impl Ledger {
             || list_write_times(epoch.number).any(|time| self.is_in_future(time));
         let is_clock_checked = is_clock_suspect && self.check_clock().await;
         let find_entry = |key: String| progress.iter().find(|entry| entry.key == key);
+        let find_time = |key: String| find_entry(key).map(|entry| entry.modified_at);
+        // A successor that was replaced long before its marker had no outage in common with other nodes.
+        let find_outage_end = |number: u32| {
+            let replaced_at = find_time(keys::format_epoch(query_id, number + 1));
+            find_time(keys::format_outage_marker(query_id, number))
+                .filter(|&time| replaced_at.is_none_or(|it| time <= it + RELEASE_PERIOD))
+        };
         let lost_at = loop {
-            let successor = find_entry(keys::format_epoch(query_id, epoch.last_lossless + 1));
-            let replaced_at = successor.map(|entry| entry.modified_at);
+            let replaced_at = find_time(keys::format_epoch(query_id, epoch.last_lossless + 1));
+            let outage_end = find_outage_end(epoch.last_lossless + 1);
             match replaced_at.zip(find_entry(keys::format_release(query_id, epoch.last_lossless))) {
                 Some((replaced_at, release))
                     if release.size_bytes > 0
-                        || release.modified_at <= replaced_at + RELEASE_PERIOD =>
+                        || release.modified_at
+                            <= outage_end.unwrap_or(replaced_at) + RELEASE_PERIOD =>
                 {
                     epoch.last_lossless += 1;
                 }
@@ -244,6 +263,8 @@ impl Ledger {
                 .max_by_key(|entry| entry.modified_at)
                 .map(|entry| entry.key.clone()),
             read_latency,
+            staleness: Duration::ZERO,
+            listed_at: read_at,
             header: Arc::new(header),
             encoded_graph,
         }))
@@ -283,6 +304,12 @@ impl Ledger {
         count_write("release");
         let body = if was_interrupted { Bytes::new() } else { UNINTERRUPTED_RELEASE };
         self.store.create(&keys::format_release(query_id, epoch_number), body).await.map(drop)
+    }
+
+    /// Records that the store did not serve the driver of `epoch_number` either while its predecessor's
+    /// release was due. That [`RELEASE_PERIOD`] then starts now.
+    pub async fn write_outage_marker(&self, query_id: QueryId, epoch_number: u32) -> Result<()> {
+        self.store.put(&keys::format_outage_marker(query_id, epoch_number), Bytes::new()).await
     }
 
     /// Records that the query is the cause if `node_id` dies before it deletes the marker.

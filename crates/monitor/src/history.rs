@@ -17,6 +17,7 @@ use crate::analysis::measure_breakdown;
 use crate::costs::CostTable;
 use crate::error_causes::ErrorCause;
 use crate::latency::{LATENCY_METRIC, LatencySeries, MINUTE_MICROS, RETENTION_MICROS, round_down};
+use crate::partial_records::{PartialRecord, PartialRecords};
 use crate::record::{QueryRecord, RecordState, get_unix_micros};
 use crate::rejections::{Rejection, RejectionLog, get_rejection_counter};
 use crate::replicas::{HistoryCopy, Position};
@@ -84,8 +85,7 @@ pub struct History {
     traces: Cache<QueryId, StatementTrace>,
     pub(crate) costs: CostTable,
     resources: Mutex<ResourceState>,
-    /// The highest sample of each long query's compute time.
-    sampled_compute_micros: Cache<QueryId, u64>,
+    pub(crate) partial_records: PartialRecords,
     rejections: RejectionLog,
     pub(crate) spool_request: Notify,
     /// The unlogged records before this sequence number have a manifest or are in a spool.
@@ -154,7 +154,7 @@ impl History {
             traces: Cache::new(MAX_DRIVEN_QUERIES),
             costs: CostTable::new(memory_limit_bytes as usize),
             resources: Mutex::default(),
-            sampled_compute_micros: Cache::new(MAX_DRIVEN_QUERIES),
+            partial_records: PartialRecords::new(),
             rejections: RejectionLog::default(),
             spool_request: Notify::new(),
             spooled_end: watch::Sender::new(0),
@@ -201,8 +201,12 @@ impl History {
         self.resources.lock().series.copy_since(unix_micros)
     }
 
-    /// Counts a query whose client has disconnected after `elapsed`, in place of its outcome.
-    pub(crate) fn abandon_query(&self, query_id: QueryId, class: WorkloadClass, elapsed: Duration) {
+    /// Keeps a query whose client has disconnected after `elapsed` from counting by its outcome. Returns
+    /// how long the client waited, unless the query has been counted.
+    pub(crate) fn mark_abandoned(&self, query_id: QueryId, elapsed: Duration) -> Option<u64> {
+        if self.partial_records.get_record(query_id).abandoned_after_micros.is_some() {
+            return None;
+        }
         let create_trace = || {
             let (state, now_micros) = (self.lock_state(), get_unix_micros());
             let mut latest = (state.accepted.queries.iter().rev())
@@ -210,20 +214,30 @@ impl History {
             let has_ended = latest.any(|query| query.record.query_id == query_id);
             if has_ended { Err(()) } else { Ok(StatementTrace::new(elapsed)) }
         };
-        if let Ok(trace) = self.traces.get_or_insert_with(&query_id, create_trace)
-            && let Some(elapsed_micros) = trace.mark_abandoned()
-        {
-            self.count_abandonment(class, elapsed_micros);
-        }
+        self.traces.get_or_insert_with(&query_id, create_trace).ok()?.mark_abandoned()
     }
 
     pub(crate) fn count_abandonment(&self, class: WorkloadClass, elapsed_micros: u64) {
         self.lock_state().count_statement(class, RecordState::Abandoned, elapsed_micros);
     }
 
-    pub(crate) fn record_compute_time(&self, query_id: QueryId, compute_micros: u64) {
-        let previous_micros = self.sampled_compute_micros.peek(&query_id).unwrap_or(0);
-        self.sampled_compute_micros.insert(query_id, compute_micros.max(previous_micros));
+    /// Adds a sample of the account that `node_id` has for an unfinished query.
+    pub fn record_compute_time(&self, query_id: QueryId, node_id: NodeId, compute_micros: u64) {
+        let sample = PartialRecord::from_sample(node_id, compute_micros);
+        self.partial_records.merge_record(query_id, sample);
+    }
+
+    /// Has the monitor fetch what `previous_driver` knew of a query that this node has taken over.
+    pub fn record_takeover(&self, query_id: QueryId, previous_driver: NodeId) {
+        self.partial_records.record_takeover(query_id, previous_driver);
+    }
+
+    /// Unlike that in `partial_records`, the result includes an abandonment at this node.
+    pub(crate) fn get_partial_record(&self, query_id: QueryId) -> PartialRecord {
+        let mut record = self.partial_records.get_record(query_id);
+        let local_micros = self.traces.peek(&query_id).and_then(|it| it.get_abandonment_micros());
+        record.abandoned_after_micros = record.abandoned_after_micros.or(local_micros);
+        record
     }
 
     /// Adds a statement that has just failed, and returns its record.
@@ -260,11 +274,7 @@ impl History {
         let mut record = self.summarize_query(&manifest.header, &profile);
         record.set_outcome(&manifest.outcome, &profile);
         self.planning_times.remove(&record.query_id);
-        if let Some((_, sampled_micros)) = self.sampled_compute_micros.remove(&record.query_id)
-            && record.state != RecordState::Succeeded
-        {
-            record.compute_micros = record.compute_micros.max(sampled_micros);
-        }
+        self.apply_compute_samples(&mut record);
         // Several nodes may learn an outcome, and only the manifest's driver counts it. That node
         // commits every success itself, but it may be dead when another commits a failure.
         if manifest.driver == self.node_id {
@@ -294,10 +304,20 @@ impl History {
     }
 
     /// Adds a query that has an outcome in the ledger.
-    pub(crate) fn add_query(&self, record: QueryRecord, profile: QueryProfile) {
+    pub(crate) fn add_query(&self, mut record: QueryRecord, profile: QueryProfile) {
         let query_id = record.query_id;
-        self.add_record(record, profile, self.traces.peek(&query_id).as_ref());
+        self.apply_compute_samples(&mut record);
+        let abandonment = self.partial_records.remove_record(query_id).abandoned_after_micros;
+        let trace = abandonment.map(StatementTrace::from_abandonment);
+        self.add_record(record, profile, trace.or_else(|| self.traces.peek(&query_id)).as_ref());
         self.traces.remove(&query_id);
+    }
+
+    fn apply_compute_samples(&self, record: &mut QueryRecord) {
+        if record.state != RecordState::Succeeded {
+            let samples = self.partial_records.get_record(record.query_id);
+            record.compute_micros = record.compute_micros.max(samples.sum_compute_micros());
+        }
     }
 
     /// The one source of the query log's rows and of the costs. It counts the statement unless `trace`

@@ -23,6 +23,7 @@ mod log_rows;
 mod monitor;
 mod nodes;
 mod overview;
+mod partial_records;
 mod planning;
 mod query_log;
 mod record;

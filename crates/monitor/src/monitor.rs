@@ -26,6 +26,7 @@ use crate::costs::{CostRequest, Period};
 use crate::departures::{Departure, RecentMembers};
 use crate::latency::LatencySeries;
 use crate::overview::{QueryLists, abbreviate_record};
+use crate::partial_records::PartialRecord;
 use crate::planning::PlannedStatements;
 use crate::record::RecordState;
 use crate::replicas::{Position, Replica, ReplicaStore, list_successors};
@@ -34,7 +35,7 @@ use crate::usage::sum_accounts;
 use crate::{DrivenQuery, History, NodeRecord, NodeStatus, QueryRecord, QueryReport};
 
 /// A member that takes longer is left out, so that one paused node does not hide the others.
-const COLLECTION_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const COLLECTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most accepted queries in `system.queries`.
 const MAX_LISTED_QUERIES: usize = 5000;
 /// The most refused and rejected statements there.
@@ -96,6 +97,8 @@ pub(crate) enum Request {
     CancelPlanning { owner: Option<String>, query_id: QueryId },
     GroupCosts { request: CostRequest, known_ids: Option<Vec<NodeId>> },
     StoreCosts(NodeId, Box<(u64, Period)>),
+    StorePartialRecords(Vec<(QueryId, PartialRecord)>),
+    TakePartialRecord { query_id: QueryId, previous_driver: NodeId, driver: NodeId },
 }
 
 /// The reply to [`Request::ListQueries`] and [`Request::GetOverview`].
@@ -303,8 +306,17 @@ impl Monitor {
                 encode_message(&())
             }
             Request::AbandonQuery { query_id, class, elapsed } => {
-                self.history.abandon_query(query_id, class, elapsed);
+                self.count_abandoned_query(query_id, class, elapsed).await;
                 encode_message(&())
+            }
+            Request::StorePartialRecords(records) => {
+                for (query_id, record) in records {
+                    self.history.partial_records.merge_record(query_id, record);
+                }
+                encode_message(&())
+            }
+            Request::TakePartialRecord { query_id, previous_driver, driver } => {
+                encode_message(&self.release_partial_record(query_id, previous_driver, driver))
             }
             Request::CancelPlanning { owner, query_id } => {
                 encode_message(&self.planned.cancel_statement(owner.as_deref(), query_id))
@@ -375,10 +387,19 @@ impl Monitor {
         request: &Request,
         timeout: Duration,
     ) -> Result<T> {
-        let request = encode_message(request)?;
         if to == self.history.get_node_id() {
-            return decode_message(&self.serve_request(&request).await?);
+            return decode_message(&self.serve_request(&encode_message(request)?).await?);
         }
+        self.call_peer(to, request, timeout).await
+    }
+
+    pub(crate) async fn call_peer<T: DeserializeOwned>(
+        &self,
+        to: NodeId,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<T> {
+        let request = encode_message(request)?;
         let reply = tokio::time::timeout(timeout, self.node.send_request(to, request)).await;
         decode_message(&reply.map_err(|_| {
             Error::new(ErrorKind::Unavailable, format!("node {to} did not answer in {timeout:?}"))

@@ -168,7 +168,11 @@ impl Monitor {
     /// Tells the successors that this node has drained.
     pub(crate) async fn send_last_replicas(&self) {
         let confirmations = Confirmations::new();
-        tokio::join!(self.send_replicas(&confirmations, true), self.send_costs());
+        tokio::join!(
+            self.send_replicas(&confirmations, true),
+            self.send_costs(),
+            self.send_last_accounts()
+        );
     }
 
     async fn send_replicas(&self, previous: &Confirmations, has_drained: bool) -> Confirmations {

@@ -56,6 +56,14 @@ impl StatementTrace {
         }))
     }
 
+    /// Creates the trace of a statement whose abandonment another node has counted.
+    pub(crate) fn from_abandonment(abandoned_after_micros: u64) -> Self {
+        let trace = Self::default();
+        _ = trace.0.abandoned_after_micros.set(abandoned_after_micros);
+        trace.claim_count();
+        trace
+    }
+
     /// Returns when the statement reached its client's node.
     pub fn get_arrival_time(&self) -> Instant {
         self.0.arrived_at

@@ -3,7 +3,7 @@
 //! A worker reports compute time only for an attempt that wins, and closes the account when the query
 //! ends. So a driver samples its long queries, or a runaway query would be logged as nearly free.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,21 +17,44 @@ use crate::monitor::Request;
 const SAMPLING_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Monitor {
-    /// Samples the compute time of this node's long queries for as long as the node runs.
+    /// Keeps the partial records of this node's queries for as long as the node runs.
     pub async fn run_usage_sampling(self: Arc<Self>) {
-        loop {
-            tokio::time::sleep(SAMPLING_INTERVAL).await;
-            let Ok((_, mut queries)) = self.node.inspect_node().await else { continue };
-            queries.retain(|(_, it)| Duration::from_micros(it.elapsed_micros) >= SAMPLING_INTERVAL);
-            let attempts = queries.iter().flat_map(|(_, profile)| &profile.attempts);
-            let workers = attempts.map(|attempt| attempt.node).unique().collect_vec();
-            let totals = self.fetch_usage(&workers).await;
-            for (header, _) in queries {
-                if let Some(usage) = totals.get(&header.query_id) {
-                    self.history.record_compute_time(header.query_id, usage.compute_micros);
+        let sample_periodically = async {
+            loop {
+                tokio::time::sleep(SAMPLING_INTERVAL).await;
+                self.sample_usage().await;
+            }
+        };
+        tokio::join!(sample_periodically, self.fetch_partial_records());
+    }
+
+    /// Samples the accounts of the queries that are long, taken over or abandoned.
+    async fn sample_usage(&self) {
+        let Ok((_, queries)) = self.node.inspect_node().await else { return };
+        let (mut query_ids, mut workers) = (Vec::new(), BTreeSet::new());
+        for (header, profile) in queries {
+            let record = self.history.get_partial_record(header.query_id);
+            if Duration::from_micros(profile.elapsed_micros) >= SAMPLING_INTERVAL
+                || profile.takeover_count > 0
+                || record.abandoned_after_micros.is_some()
+            {
+                query_ids.push(header.query_id);
+                workers.extend(profile.attempts.iter().map(|attempt| attempt.node));
+                workers.extend(record.compute_micros.into_keys());
+            }
+        }
+        let workers = self.list_member_ids().into_iter().filter(|it| workers.contains(it));
+        let workers = workers.collect_vec();
+        let replies =
+            self.ask_members::<Vec<(QueryId, QueryUsage)>>(&workers, &Request::ListUsage).await;
+        for (worker, accounts) in workers.into_iter().zip(replies) {
+            for (query_id, usage) in accounts.into_iter().flatten() {
+                if query_ids.contains(&query_id) {
+                    self.history.record_compute_time(query_id, worker, usage.compute_micros);
                 }
             }
         }
+        self.replicate_partial_records(&query_ids).await;
     }
 
     /// Returns the sum of each query's accounts on those of `nodes` that answer.

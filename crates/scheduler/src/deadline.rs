@@ -58,18 +58,26 @@ impl Escalations {
     }
 }
 
+/// Returns the time from a deadline to the reply at this `read_latency`, if it exceeds [`COMMIT_MARGIN`].
+pub(crate) fn estimate_slow_commit(read_latency: Duration) -> Option<Duration> {
+    Some(COMMIT_READ_COUNT * read_latency).filter(|&it| it > COMMIT_MARGIN)
+}
+
 /// Returns the query's error if its deadline has passed, and otherwise the least time until it does.
 pub(crate) fn check_takeover_deadline(query: &RunningQuery) -> Result<Option<Duration>> {
     let Some((timeout, time_since_loss)) = query.header.takeover_timeout.zip(query.time_since_loss)
     else {
         return Ok(None);
     };
-    let margin = match COMMIT_READ_COUNT * query.read_latency {
-        commit_time if commit_time > COMMIT_MARGIN => commit_time.min(timeout / 2),
-        _ => COMMIT_MARGIN.min(timeout / 4),
+    let margin = match estimate_slow_commit(query.read_latency) {
+        Some(commit_time) => commit_time.min(timeout - timeout / 4),
+        None => COMMIT_MARGIN.min(timeout / 4),
     };
     let allowed = timeout - margin;
-    let until_timeout = allowed.saturating_sub(time_since_loss.max(query.lossless_silence));
+    // Any more is a pause of this node, in which the lost driver may have written again.
+    let staleness = query.staleness.min(COMMIT_READ_COUNT * query.read_latency);
+    let until_timeout =
+        allowed.saturating_sub(time_since_loss.max(query.lossless_silence) + staleness);
     let until_stale = STALE_DRIVER_SILENCE.min(allowed).saturating_sub(query.lossless_silence);
     // However short the timeout, a driver that asked to be replaced has time for its release.
     let is_hand_off = query.epoch.loss_count == query.epoch.released_loss_count;

@@ -12,7 +12,7 @@ use shoal_ledger::{
 use crate::admission::Usage;
 use crate::context::Context;
 use crate::costs::CostReport;
-use crate::deadline::{check_takeover_deadline, report_statement_timeout};
+use crate::deadline::{check_takeover_deadline, estimate_slow_commit, report_statement_timeout};
 use crate::dispatcher::{Dispatcher, QUARANTINE_CRASH_COUNT, check_attributed_crashes};
 use crate::durable::{Inheritance, Request};
 use crate::message::{QueryLabel, ToDriver, ToWatcher, ToWorker};
@@ -25,6 +25,8 @@ const MARKER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const LOOKUP_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Checkpoints are also the driver's heartbeat in the ledger, so they never stop.
 const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(3);
+/// A checkpoint that takes this long has met an outage of the store.
+const MIN_OUTAGE: Duration = Duration::from_secs(1);
 /// A driver that has written nothing for this long is presumed dead.
 pub(crate) const STALE_DRIVER_SILENCE: Duration = Duration::from_secs(8);
 /// A driver that has written nothing for this long has missed a checkpoint.
@@ -50,7 +52,9 @@ pub(crate) struct Driver {
     checkpoint_interval: Duration,
     /// `None` while a checkpoint is being written.
     next_checkpoint_at: Option<Instant>,
-    has_checkpointed: bool,
+    /// The start of the latest checkpoint.
+    checkpoint_started_at: Option<Instant>,
+    predecessor_release: PredecessorRelease,
     has_handed_off: bool,
     /// Whether this driver has handed off, been paused or been cut off. It then stops once it finds
     /// a successor. Any other driver continues, because the successor may be the node at fault.
@@ -64,6 +68,16 @@ pub(crate) struct Driver {
     statement_deadline: Option<Instant>,
     /// When to check the limits on losses. `None` before any loss, and while the ledger is asked.
     next_lookup_at: Option<Instant>,
+}
+
+/// Whether the store has worked for the [`RELEASE_PERIOD`] of the previous driver.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PredecessorRelease {
+    /// That period ends at this time, and no checkpoint has followed it yet.
+    Due(Instant),
+    /// A checkpoint has met an outage, which the next one records in the ledger.
+    Delayed,
+    Settled,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -120,6 +134,7 @@ impl Driver {
         let header = Arc::clone(&query.header);
         tracing::info!(query_id = %header.query_id, epoch = epoch.number, "took over a query");
         metrics::counter!("shoal_takeovers_total").increment(1);
+        context.emit(Action::RecordTakeover(header.query_id, query.epoch.driver));
         context.peers.exclude(query.epoch.driver, context.now);
 
         let mut dispatcher = Dispatcher::new(context, &header, graph);
@@ -131,6 +146,9 @@ impl Driver {
         }
         let mut driver = Self::new(context, header, epoch, dispatcher);
         driver.watchers.insert(query.epoch.driver);
+        if query.time_since_loss.is_some() {
+            driver.predecessor_release = PredecessorRelease::Due(context.now + RELEASE_PERIOD);
+        }
         driver.set_statement_deadline(context, query.age);
         driver.apply_loss_limits(context, &query);
         driver.begin_driving(context);
@@ -156,7 +174,8 @@ impl Driver {
             watchers: BTreeSet::new(),
             checkpoint_interval: FIRST_CHECKPOINT_DELAY,
             next_checkpoint_at: Some(context.now + FIRST_CHECKPOINT_DELAY),
-            has_checkpointed: false,
+            checkpoint_started_at: None,
+            predecessor_release: PredecessorRelease::Settled,
             has_handed_off: false,
             is_replaceable: false,
             was_interrupted: false,
@@ -176,9 +195,8 @@ impl Driver {
             && self.dispatcher.list_workers().next().is_none()
         {
             self.phase = Phase::Following;
-            // An earlier driver of this query may lead `key`, and waits for this one.
-            let key = key.wrapping_add(self.epoch.number.into());
-            context.emit(Action::AwaitSharedOutcome(self.get_query_id(), key));
+            let graph = Arc::clone(self.dispatcher.get_table().get_graph());
+            context.emit(Action::AwaitSharedOutcome(self.get_query_id(), key, graph));
         } else {
             self.dispatcher.start(context);
         }
@@ -290,7 +308,7 @@ impl Driver {
 
     /// Returns whether the query has epoch or checkpoint records.
     pub(crate) fn has_progress_records(&self) -> bool {
-        self.has_checkpointed || self.epoch.number > 0
+        self.checkpoint_started_at.is_some() || self.epoch.number > 0
     }
 
     /// Returns the nodes that hold state for the query.
@@ -326,6 +344,9 @@ impl Driver {
         let is_running = matches!(self.phase, Phase::Following | Phase::Running);
         if is_running {
             self.dispatcher.close(context);
+            if self.header.followed_key.is_some() {
+                context.emit(Action::StopFollowing(self.get_query_id()));
+            }
         }
         is_running
     }
@@ -434,12 +455,13 @@ impl Driver {
         if self.is_provisional {
             self.next_checkpoint_at = Some(context.now + FIRST_CHECKPOINT_DELAY);
         } else {
-            self.has_checkpointed = true;
+            self.checkpoint_started_at = Some(context.now);
             context.call_ledger(Request::Checkpoint {
                 query_id,
                 epoch_number: self.epoch.number,
                 is_replaceable: self.is_replaceable,
                 was_interrupted: self.was_interrupted,
+                reports_outage: self.predecessor_release == PredecessorRelease::Delayed,
                 checkpoint: self.dispatcher.get_table().create_checkpoint(),
             });
         }
@@ -454,8 +476,31 @@ impl Driver {
         self.checkpoint_interval = MAX_CHECKPOINT_INTERVAL.min(2 * self.checkpoint_interval);
         // A successor may have taken over during the pause, and the release must not wait.
         let is_due = std::mem::take(&mut self.is_checkpoint_outdated);
+        // Nor does the time of such a checkpoint show the store's latency.
+        let latency = self.checkpoint_started_at.filter(|_| !is_due).map(|it| context.now - it);
+        let latency = latency.unwrap_or_default();
+        let has_met_outage = !has_succeeded || latency >= MIN_OUTAGE;
+        self.predecessor_release = match self.predecessor_release {
+            PredecessorRelease::Due(_) if has_met_outage => PredecessorRelease::Delayed,
+            PredecessorRelease::Due(end) if context.now >= end => PredecessorRelease::Settled,
+            PredecessorRelease::Delayed if !has_met_outage => {
+                PredecessorRelease::Due(context.now + RELEASE_PERIOD)
+            }
+            // A store that is always slow must not prolong the period for ever.
+            PredecessorRelease::Delayed if has_succeeded => PredecessorRelease::Settled,
+            unchanged => unchanged,
+        };
+        let is_due =
+            is_due || has_succeeded && self.predecessor_release == PredecessorRelease::Delayed;
         let delay = if is_due { Duration::ZERO } else { self.checkpoint_interval };
         self.next_checkpoint_at = Some(context.now + delay);
+        // The last lookup may have set the takeover deadline for a faster ledger.
+        if let Some(commit_time) = estimate_slow_commit(latency)
+            && let Some(due) = &mut self.next_lookup_at
+            && *due < context.now + delay + commit_time
+        {
+            *due = context.now;
+        }
     }
 
     pub(crate) fn handle_result_saved(

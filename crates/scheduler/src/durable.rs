@@ -34,6 +34,8 @@ pub(crate) enum Request {
         /// Whether to release the query instead if the driver has a successor.
         is_replaceable: bool,
         was_interrupted: bool,
+        /// Whether to call [`Ledger::write_outage_marker`] first.
+        reports_outage: bool,
         checkpoint: Checkpoint,
     },
     Commit(Box<Manifest>),
@@ -121,14 +123,19 @@ impl LedgerRequest {
                 epoch_number,
                 is_replaceable,
                 was_interrupted,
+                reports_outage,
                 checkpoint,
             } => {
-                let is_replaced = if is_replaceable {
-                    ledger.release_if_replaced(query_id, epoch_number, was_interrupted).await
-                } else {
-                    Ok(false)
+                let is_replaced = async {
+                    if reports_outage {
+                        ledger.write_outage_marker(query_id, epoch_number).await?;
+                    }
+                    Ok(is_replaceable
+                        && ledger
+                            .release_if_replaced(query_id, epoch_number, was_interrupted)
+                            .await?)
                 };
-                let result = match is_replaced {
+                let result = match is_replaced.await {
                     Ok(true) => return LedgerResponse(Response::Replaced(query_id)),
                     Ok(false) => ledger.write_checkpoint(query_id, epoch_number, &checkpoint).await,
                     Err(error) => Err(error),
@@ -198,6 +205,7 @@ async fn take_over(
         if !query.is_released && query.time_since_loss.is_none() {
             query.time_since_loss = ledger.measure_checkpoint_age(&query).await;
         }
+        ledger.update_staleness(&mut query);
         return Ok(Takeover::Deferred(Box::new(query)));
     };
     let (stored, checkpoint) = futures::try_join!(
@@ -207,5 +215,6 @@ async fn take_over(
     if stored.driver != epoch.driver {
         return Ok(Takeover::Lost(stored));
     }
+    ledger.update_staleness(&mut query);
     Ok(Takeover::Won(Box::new(Inheritance { query, epoch: stored, graph, checkpoint })))
 }

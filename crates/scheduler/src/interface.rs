@@ -177,11 +177,16 @@ pub enum Action {
         outputs: Vec<OutputLocation>,
     },
     /// Wait for the outcome of another query with this key, and report [`Event::SharedOutcome`].
-    AwaitSharedOutcome(QueryId, u128),
+    AwaitSharedOutcome(QueryId, u128, Arc<QueryGraph>),
+    /// The query of an [`Action::AwaitSharedOutcome`] has another driver. This node must not run its key
+    /// any longer, because that driver could wait for it.
+    StopFollowing(QueryId),
     /// Keep a thread busy for a moment, and report [`Event::SlowdownMeasured`].
     ProbeSlowdown,
     /// Run [`LedgerRequest::execute`] and report [`Event::LedgerResponded`].
     CallLedger(LedgerRequest),
+    /// This node has taken the query over from that one.
+    RecordTakeover(QueryId, NodeId),
     /// Keep the profile of a finished query that this node drove. It precedes the
     /// [`Action::Notify`] of the same manifest.
     RecordProfile(Arc<Manifest>, QueryProfile),

@@ -22,6 +22,8 @@ const SLOWDOWN_RANGE: RangeInclusive<f32> = 0.1..=1e4;
 const MAX_WAIT_AGE: Duration = Duration::from_millis(500);
 /// A node hears from each of its partners about once a second.
 const MAX_BUSY_SHARE_AGE: Duration = Duration::from_secs(3);
+/// A query that is being planned may wait for the catalog, so it counts like a batch that waits for the store.
+const MAX_PLANNED_PER_THREAD: u32 = 8;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Load {
@@ -49,6 +51,8 @@ pub(crate) struct Loads {
     read_bytes: f64,
     /// The recent share of the threads, fetches or reads that dashboards have occupied.
     pub(crate) local_busy_share: f32,
+    /// The dashboard queries that are being planned, as a share of those that would saturate the node.
+    local_planning_share: f32,
     /// The longest time for which a dashboard's tasks have been due and unclaimed.
     pub(crate) local_wait_seconds: f32,
     pub(crate) local_speed: SpeedMeter,
@@ -112,6 +116,16 @@ impl Loads {
     pub(crate) fn find_busy_share(&self, now: Instant, node_id: NodeId) -> Option<f64> {
         let (load, time) = self.loads.get(&node_id)?;
         (now < *time + MAX_BUSY_SHARE_AGE).then_some(load.busy_share.into())
+    }
+
+    pub(crate) fn set_planning_count(&mut self, planning_count: usize, thread_count: u32) {
+        self.local_planning_share =
+            planning_count as f32 / (MAX_PLANNED_PER_THREAD * thread_count) as f32;
+    }
+
+    /// Returns [`Self::local_busy_share`] with the node's planning, which has no batches. It is at most 1.
+    pub(crate) fn get_local_utilization(&self) -> f64 {
+        (self.local_busy_share + self.local_planning_share).min(1.0).into()
     }
 
     /// Returns the highest [`Self::local_busy_share`] in `group`.

@@ -129,6 +129,7 @@ impl Scheduler {
         self.advance_clock(now);
         check_unplanned_query(&self.context, self.worker.get_queues(), request)?;
         self.worker.get_queues()[request.class as usize].planning_count += 1;
+        self.update_planning_load();
         self.prober.mark_active(&mut self.context);
         self.next_timeout = self
             .next_timeout
@@ -136,6 +137,12 @@ impl Scheduler {
             .chain(self.prober.poll_timeout(now).map(|due| due.max(now)))
             .min();
         Ok(())
+    }
+
+    fn update_planning_load(&mut self) {
+        let planning_count = self.worker.get_queue(WorkloadClass::Dashboard).planning_count;
+        let thread_count = self.context.peers.get_thread_count(self.context.node_id);
+        self.context.loads.set_planning_count(planning_count, thread_count);
     }
 
     /// Repeats the check of [`Self::start_planning`] with the query's estimated cost. A pending result
@@ -211,7 +218,7 @@ impl Scheduler {
     }
 
     /// Returns whether this node is available, in the pool on which `class` currently runs, and knows
-    /// no zone that has the room which its own lacks.
+    /// no peer or zone that has the room which it or its own lacks.
     pub fn drives_class(&self, class: WorkloadClass) -> bool {
         self.is_available()
             && self.context.peers.is_in_pool(class)
@@ -409,7 +416,8 @@ impl Scheduler {
         match event {
             Event::Submitted(submission) => self.handle_submission(submission),
             Event::PlanningEnded(class) => {
-                self.worker.get_queues()[class as usize].planning_count -= 1
+                self.worker.get_queues()[class as usize].planning_count -= 1;
+                self.update_planning_load();
             }
             Event::SnapshotsChecked { query_id, are_current: true } => {
                 self.short_path.confirm_snapshots(query_id)

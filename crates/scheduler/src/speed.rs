@@ -52,8 +52,13 @@ impl SpeedMeter {
     pub(crate) fn compute_slowdown(&self) -> f32 {
         let contention =
             (self.due_seconds + PRIOR_SECONDS) / (self.compute_seconds + PRIOR_SECONDS);
+        self.compute_processor_slowdown() * contention.max(1.0)
+    }
+
+    /// Returns the part of the slowdown that a burst of work does not cause.
+    pub(crate) fn compute_processor_slowdown(&self) -> f32 {
         let cpu_slowdown = if self.cpu_slowdown > MIN_SLOWDOWN { self.cpu_slowdown } else { 0.0 };
-        self.log_slowdown.exp().max(cpu_slowdown) * contention.max(1.0)
+        self.log_slowdown.exp().max(cpu_slowdown)
     }
 }
 

@@ -327,8 +327,11 @@ impl World {
             Action::SaveResult { query_id, outputs, .. } => {
                 self.save_result(node_id, query_id, &outputs)
             }
-            Action::AwaitSharedOutcome(..) => unreachable!("no simulated query has a followed_key"),
+            Action::AwaitSharedOutcome(..) | Action::StopFollowing(_) => {
+                unreachable!("no simulated query has a followed_key")
+            }
             Action::EndAdmissionWait(..) => unreachable!("no scenario has enough queries to wait"),
+            Action::RecordTakeover(..) => {}
             Action::ProbeSlowdown => self.report_slowdown(node_id),
             Action::CallLedger(request) => node.spawn_task(|ledger| async move {
                 let response = request

@@ -2,13 +2,16 @@
 
 import os
 import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
+import psycopg
 import pytest
 
-from support.local_nodes import LocalNodes, call_api
-from support.nodes import get_metric
+from support.local_nodes import LocalNodes, call_api, connect_postgres
+from support.nodes import get_metric, wait_until
 
 #: Only its literal decides its cost, which arises before its last stage.
 PANEL_QUERY = """SELECT count(*) FROM db.t
@@ -99,3 +102,37 @@ def test_burst_whose_last_stage_proves_heavy_is_refused(binary_directory, tmp_pa
 
         assert {submit_panel(count) for count in range(10**5, 10**5 + 30)} == {202}
         assert 429 in [submit_panel(count) for count in range(10**12, 10**12 + 4)]
+
+
+def test_saturated_slower_node_forwards_dashboards_to_its_peers(binary_directory, tmp_path):
+    is_done = threading.Event()
+
+    def throttle_node(pid: int):
+        while not is_done.wait(0.01):
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(0.01)
+            os.kill(pid, signal.SIGCONT)
+
+    def run_panels(node: dict, offset: int):
+        with connect_postgres(node, "dashboard") as connection:
+            while not is_done.is_set():
+                offset += 16
+                with suppress(psycopg.errors.InsufficientResources):
+                    sql = f"SELECT max(id + {offset}) FROM db.t"
+                    assert connection.execute(sql).fetchall() == [(9 + offset,)]
+
+    with LocalNodes(binary_directory, tmp_path) as nodes, ThreadPoolExecutor(17) as pool:
+        nodes.write_users(dashboard='workload_class = "dashboard"')
+        nodes.write_table("db.t", {"id": range(10)}, file_count=4)
+        slower, *peers = (nodes.start_node("--threads=1") for _ in range(3))
+        nodes.wait_for_members()
+        tasks = [pool.submit(throttle_node, slower["pid"])]
+        tasks += [pool.submit(run_panels, slower, offset) for offset in range(16)]
+        try:
+            wait_until(lambda: get_metric(slower, "shoal_queries_forwarded_total") >= 20)
+        finally:
+            is_done.set()
+        for task in tasks:
+            task.result()
+        driven_metric = r'shoal_queries_driven_total\{class="dashboard"\}'
+        assert sum(get_metric(peer, driven_metric) for peer in peers) >= 20

@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 import requests
 
+from faults.test_hand_offs import ARGUMENTS
 from support.local_nodes import PASSWORD, LocalNodes, call_api, run_query, submit_query
 from support.nodes import TIMEOUT_SECONDS, get_metric, wait_until
 
@@ -38,6 +39,10 @@ def fetch_total(node, query_id):
 
 def get_state(node, query_id):
     return call_api(node, f"/v1/queries/{query_id}").json()["state"]
+
+
+def count_attempts(node, query_id):
+    return call_api(node, f"/v1/queries/{query_id}/profile").json()["attempt_count"]
 
 
 def cancel_query(node, query_id):
@@ -85,6 +90,36 @@ def test_followers_of_a_lost_node_are_taken_over_and_still_shared(cluster):
     os.kill(stalled["pid"], signal.SIGKILL)
     assert {fetch_total(survivor, it) for it in query_ids} == {EXPECTED_TOTAL}
     assert count_shared_queries([survivor]) > 0
+
+
+def test_followers_that_are_taken_over_share_with_those_of_their_new_node(cluster):
+    stalled = cluster.start_node("--test-switch=stall-driver", "--disable=avoidance")
+    survivor = cluster.start_node("--disable=avoidance")
+    cluster.wait_for_members()
+    submit_query(stalled, SQL)
+    follower_ids = [submit_query(node, SQL) for node in [stalled, survivor] * 3]
+    os.kill(stalled["pid"], signal.SIGKILL)
+    assert {fetch_total(survivor, it) for it in follower_ids} == {EXPECTED_TOTAL}
+    assert count_shared_queries([survivor]) == len(follower_ids) - 1
+
+
+def test_follower_that_returns_to_its_first_driver_does_not_wait_for_itself(cluster):
+    first, second = (cluster.start_node(*ARGUMENTS) for _ in range(2))
+    cluster.wait_for_members()
+    sql = "SELECT max(a.x # b.x) FROM db.numbers a, db.numbers b"
+    leader_id, follower_id = (submit_query(first, sql) for _ in range(2))
+    assert not count_attempts(first, follower_id)
+    cancel_query(first, leader_id)
+    wait_until(lambda: count_attempts(first, follower_id))
+
+    os.kill(first["pid"], signal.SIGSTOP)
+    wait_until(lambda: get_metric(second, "shoal_takeovers_total"))
+    os.kill(first["pid"], signal.SIGCONT)
+    wait_until((cluster.directory / f"ledger/progress/{follower_id}/released-0").exists)
+    os.kill(second["pid"], signal.SIGKILL)
+
+    wait_until(lambda: get_metric(first, "shoal_takeovers_total"))
+    wait_until(lambda: count_attempts(first, follower_id))
 
 
 def test_follower_keeps_its_statement_timeout(cluster):

@@ -14,7 +14,7 @@ from faults.test_hand_offs import ARGUMENTS, ENDLESS_QUERY, get_status
 from ledger.test_ledger_retention import fetch_result, start_proxied_node
 from support.http_mocks import forward_request
 from support.local_nodes import LocalNodes, connect_postgres, is_ready, run_query, submit_query
-from support.nodes import LOG_NAME, wait_until
+from support.nodes import LOG_NAME, get_metric, wait_until
 
 THROTTLED_REPLY = 503, {}, b"<Error><Code>SlowDown</Code></Error>"
 
@@ -53,6 +53,39 @@ def test_takeover_timeout_is_met_with_a_slow_ledger(start_pair):
     killed_at = time.monotonic()
     assert fetch_result(successor, query_id) == "57P02"
     assert time.monotonic() - killed_at < 40
+
+
+@pytest.mark.parametrize(
+    ("latency", "is_slow_at_takeover"),
+    [
+        (1.45, True),
+        (0.8, False),
+        pytest.param(
+            3,
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a takeover needs too many requests"
+            ),
+        ),
+    ],
+)
+def test_takeover_timeout_is_met_with_a_very_slow_or_slowing_ledger(
+    start_pair, latency, is_slow_at_takeover
+):
+    is_slow = threading.Event()
+    driver, successor = start_pair(lambda _: time.sleep(latency * is_slow.is_set()))
+    query_id = submit_query(driver, ENDLESS_QUERY, settings={"shoal.takeover_timeout": "20s"})
+    if is_slow_at_takeover:
+        is_slow.set()
+
+    os.kill(driver["pid"], signal.SIGKILL)
+
+    killed_at = time.monotonic()
+    if not is_slow_at_takeover:
+        wait_until(lambda: get_metric(successor, "shoal_takeovers_total"))
+        is_slow.set()
+    assert fetch_result(successor, query_id) == "57P02"
+    assert time.monotonic() - killed_at < 20
 
 
 def test_node_whose_commits_fail_withdraws_until_it_can_write_results(start_pair, store):
@@ -156,9 +189,6 @@ def test_refused_node_serves_temporary_tables_uploads_and_long_statements(start_
         assert connection.cursor().execute(f"SELECT 8 /* {'x' * 9000} */").fetchall() == [[8]]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="PROM-81: a late release counts as a loss"
-)
 def test_second_store_outage_that_delays_a_release_fails_no_query(start_pair, store):
     has_outage = threading.Event()
     successor, driver = start_pair(lambda _: THROTTLED_REPLY if has_outage.is_set() else None)
@@ -177,6 +207,25 @@ def test_second_store_outage_that_delays_a_release_fails_no_query(start_pair, st
         assert get_status(successor, query_id)["state"] == "running"
         time.sleep(0.5)
     assert get_status(successor, query_id)["state"] == "running"
+
+
+def test_late_release_of_a_driver_that_was_cut_off_alone_keeps_the_deadline(start_pair, store):
+    has_outage = threading.Event()
+    successor, driver = start_pair(lambda _: THROTTLED_REPLY if has_outage.is_set() else None)
+    query_id = submit_query(driver, ENDLESS_QUERY, settings={"shoal.takeover_timeout": "30s"})
+    progress_directory = store.root / f"ledger/progress/{query_id}"
+
+    has_outage.set()
+    wait_until((progress_directory / "1.epoch").exists)
+    # The successor shares the first 3 s of the outage, and not the 7 s that follow.
+    requests.put(f"{store.endpoint}/_shoal/profile", json={"outage": "unavailable"})
+    time.sleep(3)
+    requests.put(f"{store.endpoint}/_shoal/profile", json={"outage": None})
+    wait_until((progress_directory / "outage-1").exists)
+    time.sleep(7)
+    has_outage.clear()
+
+    assert fetch_result(successor, query_id) == "57P02"
 
 
 def test_flight_insert_whose_state_is_unconfirmed_has_an_unknown_outcome(binary_directory, store):

@@ -108,9 +108,6 @@ def test_query_abandoned_while_it_runs_is_counted_once(
         assert count_dashboards(*nodes.nodes) == {"abandoned": 1}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the first driver knows of the abandonment"
-)
 def test_abandoned_query_is_not_counted_again_after_a_takeover(binary_directory, tmp_path):
     with LocalNodes(binary_directory, tmp_path) as nodes:
         driver, successor = (nodes.start_node("--disable=avoidance") for _ in range(2))
@@ -198,9 +195,6 @@ def test_incremental_evaluation_is_charged_to_its_query(binary_directory, tmp_pa
         wait_until(read_evaluated_query)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a node's account of a query leaves with the node"
-)
 def test_compute_time_of_a_cancelled_query_includes_a_drained_node(binary_directory, tmp_path):
     def get_compute_micros(node: dict) -> int:
         return call_api(node, f"/v1/queries/{query_id}/profile").json()["query"]["compute_micros"]

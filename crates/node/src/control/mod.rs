@@ -18,8 +18,8 @@ use bytes::Bytes;
 use shoal_catalog::FailureReporter;
 use shoal_cluster::{Cluster, ClusterEvent, Member};
 use shoal_core::{
-    Assignment, AttemptError, AttemptId, Error, ErrorKind, NodeId, OutputLocation, QueryId, Result,
-    TestSwitch, WorkloadClass,
+    Assignment, AttemptError, AttemptId, Error, ErrorKind, NodeId, OutputLocation, QueryGraph,
+    QueryId, Result, TestSwitch, WorkloadClass,
 };
 use shoal_executor::Executor;
 use shoal_ledger::{Ledger, Manifest, Outcome, QueryHeader, RunningQuery};
@@ -81,7 +81,8 @@ impl NodeState {
 pub(crate) struct Follower {
     pub(crate) query_id: QueryId,
     pub(crate) key: u128,
-    /// Completes when the query ends, for whatever cause.
+    pub(crate) graph: Arc<QueryGraph>,
+    /// Completes when the query ends, for whatever cause, and is closed once it has another driver.
     pub(crate) own_outcome: oneshot::Receiver<Result<Arc<Manifest>>>,
 }
 
@@ -474,11 +475,12 @@ impl ControlLoop {
             Action::SaveResult { header, schema, outputs, .. } => {
                 self.save_result(header, schema, outputs)
             }
-            Action::AwaitSharedOutcome(query_id, key) => {
+            Action::AwaitSharedOutcome(query_id, key, graph) => {
                 let (sender, own_outcome) = oneshot::channel();
-                self.waiters.add_outcome_waiter(query_id, sender);
-                _ = self.followers.send(Follower { query_id, key, own_outcome });
+                self.waiters.followers.insert(query_id, sender);
+                _ = self.followers.send(Follower { query_id, key, graph, own_outcome });
             }
+            Action::StopFollowing(query_id) => drop(self.waiters.followers.remove(&query_id)),
             Action::EndAdmissionWait(query_id, result) => {
                 let waiters = self.admission_waiters.remove(&query_id).unwrap_or_default();
                 waiters.into_iter().for_each(|waiter| waiter(self, result.clone()));
@@ -496,7 +498,13 @@ impl ControlLoop {
                     Event::LedgerResponded(request.execute(&ledger, admit_graph).await)
                 });
             }
+            Action::RecordTakeover(query_id, previous_driver) => {
+                self.history.record_takeover(query_id, previous_driver)
+            }
             Action::RecordProfile(manifest, profile) => {
+                if !matches!(manifest.outcome, Outcome::Succeeded(_)) {
+                    self.sample_local_account(manifest.header.query_id);
+                }
                 self.history.record_outcome(&manifest, profile)
             }
             Action::Notify(query_id, progress) => {
@@ -522,6 +530,14 @@ impl ControlLoop {
                 let (ledger, history) = (Arc::clone(&self.ledger), Arc::clone(&self.history));
                 self.runtime.spawn(record_unconfirmed_commit(ledger, history, query_id, profile));
             }
+        }
+    }
+
+    fn sample_local_account(&self, query_id: QueryId) {
+        if let Some((_, account)) = self.executor.list_accounts().iter().find(|it| it.0 == query_id)
+        {
+            let (node_id, usage) = (self.cluster.get_local_member().id, account.get_usage());
+            self.history.record_compute_time(query_id, node_id, usage.compute_micros);
         }
     }
 

@@ -39,6 +39,8 @@ pub(crate) type OutcomeSender = oneshot::Sender<Result<Arc<Manifest>>>;
 pub(crate) struct Waiters {
     accepts: HashMap<QueryId, Vec<AcceptSender>>,
     outcomes: HashMap<QueryId, Vec<OutcomeSender>>,
+    /// Like `outcomes`, but only for as long as this node drives the query.
+    pub(crate) followers: HashMap<QueryId, OutcomeSender>,
     pub(crate) recent_manifests: Arc<RecentManifests>,
 }
 
@@ -81,8 +83,8 @@ impl Waiters {
         let cache =
             Cache::with_options(options, ManifestWeighter, Default::default(), Default::default());
         let recent_manifests = Arc::new(RecentManifests(cache));
-        let (accepts, outcomes) = Default::default();
-        Self { accepts, outcomes, recent_manifests }
+        let (accepts, outcomes, followers) = Default::default();
+        Self { accepts, outcomes, followers, recent_manifests }
     }
 
     pub(crate) fn add_accept_waiter(&mut self, query_id: QueryId, sender: AcceptSender) {
@@ -101,6 +103,9 @@ impl Waiters {
         }
         if let Some(senders) = self.outcomes.remove(&from) {
             self.outcomes.insert(to, senders);
+        }
+        if let Some(sender) = self.followers.remove(&from) {
+            self.followers.insert(to, sender);
         }
     }
 
@@ -132,7 +137,8 @@ impl Waiters {
             Ok(Progress::Finished(manifest)) => Ok(manifest),
             Err(error) => Err(error),
         };
-        for sender in self.outcomes.remove(&query_id).unwrap_or_default() {
+        let senders = self.outcomes.remove(&query_id).unwrap_or_default();
+        for sender in senders.into_iter().chain(self.followers.remove(&query_id)) {
             let _ = sender.send(outcome.clone());
         }
     }

@@ -174,9 +174,12 @@ impl QuerySharing {
         }
     }
 
-    async fn follow_leader(self: Arc<Self>, Follower { query_id, key, mut own_outcome }: Follower) {
+    async fn follow_leader(self: Arc<Self>, follower: Follower) {
+        let Follower { query_id, key, graph, mut own_outcome } = follower;
         let wait_for_turn = async {
             let entry = self.open_entry(key);
+            // After a takeover, no query of this node may have planned it.
+            entry.graph.get_or_init(|| Arc::unwrap_or_clone(graph));
             let _guard = Arc::clone(&entry.execution).lock_owned().await;
             let execution = Execution { sharing: Arc::clone(&self), key, entry, _guard };
             let mut leader = None;

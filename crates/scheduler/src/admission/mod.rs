@@ -11,6 +11,7 @@ mod demand;
 mod late_budget;
 mod probation;
 mod queue;
+mod spare_drivers;
 #[cfg(test)]
 mod tests;
 mod waiting;

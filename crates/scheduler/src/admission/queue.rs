@@ -10,14 +10,13 @@ use shoal_core::{Error, ErrorKind, NodeId, QueryId, Result, UserKey, WorkloadCla
 use super::arrivals::RecentArrivals;
 use super::demand::{DecayingSum, Demand};
 use super::late_budget::{LateBudget, LateQuery};
-use super::probation::{DEADLINE_SHARE, SATURATED_BUSY_SHARE, report_late_query};
+use super::probation::{DEADLINE_SHARE, report_late_query};
+use super::spare_drivers::{find_driver_in_group, find_driver_in_spare_zone};
 use super::waiting::WaitingQueries;
-use crate::Peer;
 use crate::context::Context;
 use crate::costs::{Work, compute_yield_seconds};
 use crate::message::QueryLabel;
 use crate::options::DEFAULT_OBJECTIVE;
-use crate::peers::find_highest;
 
 /// A dashboard query starts if it would wait for the threads for under this share of the objective.
 pub(super) const MAX_WAIT_SHARE: f64 = 0.45;
@@ -415,27 +414,14 @@ impl QueryQueue {
         context.loads.compute_median_wait(context.now, context.node_id, group)
     }
 
-    /// Returns a node of another zone that has room for a dashboard query, if this node's zone has none.
+    /// Returns a node that has room for a dashboard query, if this node or its zone has none.
     pub(crate) fn find_spare_driver(&self, context: &Context, key: u64) -> Option<NodeId> {
-        let Context { peers, loads, now, .. } = context;
-        let has_room = !self.is_overloaded(*now) && self.waiting.count_queries() == 0;
-        if has_room || self.class != WorkloadClass::Dashboard {
+        if self.class != WorkloadClass::Dashboard {
             return None;
         }
-        let group = Some(peers.get_local_group(self.class)).filter(|it| it.is_in_zone())?;
-        let max_share =
-            SATURATED_BUSY_SHARE * loads.compute_mean_busy_share(peers.get_eligible(group));
-        let find_share = |id| Some((peers.get_member(id)?, loads.find_busy_share(*now, id)?));
-        let partners: Vec<_> = (peers.list_partners().into_iter())
-            .filter(|&id| peers.is_eligible(id) && !peers.is_in_local_zone(id))
-            .filter_map(find_share)
-            .filter(|(peer, _)| peer.serves_class(self.class))
-            .collect();
-        let has_spare_zone = |peer: &&Peer| {
-            let shares = partners.iter().filter(|it| it.0.zone == peer.zone).map(|it| it.1);
-            shares.clone().sum::<f64>() < max_share * shares.count() as f64
-        };
-        find_highest(partners.iter().map(|it| it.0).filter(has_spare_zone), key)
+        let has_room = !self.is_overloaded(context.now) && self.waiting.count_queries() == 0;
+        let remote_driver = if has_room { None } else { find_driver_in_spare_zone(context, key) };
+        remote_driver.or_else(|| find_driver_in_group(context, key))
     }
 
     /// Returns how busy the group's busiest node is.

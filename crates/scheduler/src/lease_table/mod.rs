@@ -76,7 +76,7 @@ impl LeaseTable {
         table
     }
 
-    pub(crate) fn get_graph(&self) -> &QueryGraph {
+    pub(crate) fn get_graph(&self) -> &Arc<QueryGraph> {
         &self.graph
     }
 

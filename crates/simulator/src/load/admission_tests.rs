@@ -119,6 +119,30 @@ fn scans_leave_the_half_slow_machines_of_a_small_zone() {
 }
 
 #[test]
+fn half_slow_machines_forward_the_light_queries_that_saturate_them() {
+    for seed in 1..=2 {
+        let report = run_arguments(&format!(
+            "--workload light --nodes 8 --threads 1 --speed-ratio 2 --slower-every 4 --share-loads \
+             --link-megabytes 500 --driver-millis 20 --load 0.32 --cost-factor 0.3 --warm-up 20 \
+             --duration 30 --seed {seed}"
+        ));
+        assert!(report.compute_dashboard_p99() < OBJECTIVE / 2, "{report}");
+        assert!(report.compute_answered_share() > 0.99, "{report}");
+    }
+}
+
+/// A known bug.
+#[test]
+#[should_panic(expected = "the objective is missed")]
+fn small_cluster_with_half_slow_machines_carries_bursts_of_heavy_panels() {
+    assert_objective_is_met(
+        "--workload uniform --nodes 8 --threads 1 --speed-ratio 2 --slower-every 4 --share-loads \
+         --link-megabytes 500 --load 0.525 --warm-up 20 --duration 30",
+        0.99,
+    );
+}
+
+#[test]
 fn slow_node_with_stragglers_and_kills_raises_p99_by_half_at_most() {
     let [healthy, slow] = ["", "--slow-nodes 1 --stragglers 0.01 --kill-every 60"].map(|faults| {
         let p99s = (1..=5).map(|seed| {

@@ -110,8 +110,18 @@ impl LoadWorld {
         self.schedule_step(node_id, fetched_at, NodeStep::Fetch(attempt_id));
     }
 
-    fn start_slices(&mut self, node_id: NodeId) {
+    pub(super) fn start_slices(&mut self, node_id: NodeId) {
         let (now, thread_count) = (self.get_now(), self.options.threads);
+        let driver_time = Duration::from_millis(self.options.driver_millis);
+        while let machine = self.get_machine(node_id)
+            && machine.busy_thread_count < thread_count
+            && let Some(query_id) = machine.driver_queue.pop_front()
+        {
+            machine.busy_thread_count += 1;
+            let duration = driver_time.mul_f64(machine.get_cpu_slowdown());
+            self.report.cpu_time += driver_time;
+            self.schedule_step(node_id, now + duration, NodeStep::EndDriverWork(query_id));
+        }
         let (is_load_shared, mut shared_bytes) = (self.options.share_loads, 0);
         while let slice_index = self.random.random()
             && let machine = self.get_machine(node_id)

@@ -24,6 +24,8 @@ pub(super) struct Machine {
     pub(super) attempts: BTreeMap<AttemptId, Attempt>,
     /// The loaded attempts that wait for a thread.
     pub(super) runnable: BTreeSet<AttemptId>,
+    /// The queries whose [`LoadOptions::driver_millis`] wait for a thread. They precede all attempts.
+    pub(super) driver_queue: VecDeque<QueryId>,
     pub(super) busy_thread_count: u32,
     /// The compute time that each query has received here.
     pub(super) service: BTreeMap<QueryId, Duration>,
@@ -70,6 +72,7 @@ impl Machine {
             connection_deadlines: BTreeMap::new(),
             attempts: BTreeMap::new(),
             runnable: BTreeSet::new(),
+            driver_queue: VecDeque::new(),
             busy_thread_count: 0,
             service: BTreeMap::new(),
             displaced_time: Duration::ZERO,

@@ -64,6 +64,10 @@ pub struct LoadOptions {
     /// Multiplies the compute time of the measured queries, and so their load
     #[arg(long, default_value_t = 1.0)]
     pub cost_factor: f64,
+    /// The time for which each query takes a compute thread of its driver, as for planning, beyond `--load`.
+    /// Above zero, a forwarded query also costs its first node 1 ms, and gets an accept record
+    #[arg(long, default_value_t = 0)]
+    pub driver_millis: u64,
     /// The share of all files that a compaction replaces when the measurement starts
     #[arg(long, default_value_t = 0.0)]
     pub compacted_share: f64,
@@ -128,6 +132,8 @@ pub enum WorkloadKind {
     /// Lookups, light panels, and a panel with one shape and one scan, whose cost differs thirtyfold by
     /// shipper. The large shipper's runs are a tenth of that panel's, and count as the heavy panel
     Shippers,
+    /// Single queries, nine tenths of which read up to four small files, and cost their driver about as much
+    Light,
 }
 
 /// The resource of a node that is slow.

@@ -43,6 +43,8 @@ pub struct LoadReport {
     /// The bytes that each machine has scanned.
     pub(super) scanned_bytes: BTreeMap<usize, u64>,
     pub(super) message_count: usize,
+    /// The queries that their client's node passed to a peer.
+    pub(super) forwarded_count: usize,
     pub(super) slow_verdict_count: usize,
     /// The verdicts of nodes that had no fault.
     pub(super) false_verdict_count: usize,
@@ -106,7 +108,7 @@ impl fmt::Display for LoadReport {
              slow_verdicts={} false_verdicts={} ordinary_p99_ms={} ordinary_refused={} heavy_refused={} \
              last_refusal_ms={} worst_template_refused_percent={:.0} cross_zone_percent={:.1} last_withdrawal_ms={} \
              demand_percent={:.0} lookup_refused_percent={:.1} scan_skew={:.2} \
-             lookup_p50_ms={} refusal_p50_ms={} heavy_answered={}",
+             lookup_p50_ms={} refusal_p50_ms={} heavy_answered={} forwarded_percent={:.1}",
             find_percentile(&self.dashboard_latencies, 50).as_millis(),
             self.compute_dashboard_p99().as_millis(),
             find_percentile(&self.light_latencies, 99).as_millis(),
@@ -132,6 +134,9 @@ impl fmt::Display for LoadReport {
             find_percentile(&self.lookup_latencies, 50).as_millis(),
             find_percentile(&self.refusal_latencies, 50).as_millis(),
             self.count_heavy_answers(),
+            100.0 * self.forwarded_count as f64
+                / (admitted_count + self.refused_dashboard_count + self.analyst_latencies.len())
+                    as f64,
         )
     }
 }

@@ -124,6 +124,9 @@ impl Workload {
         if self.kind == WorkloadKind::HotFiles {
             return vec![self.draw_hot_file_query(cost_factor)];
         }
+        if self.kind == WorkloadKind::Light {
+            return vec![self.draw_light_query(cost_factor)];
+        }
         if self.kind == WorkloadKind::Shippers {
             return vec![self.draw_shipper_query(cost_factor)];
         }
@@ -232,6 +235,29 @@ impl Workload {
         };
         let mut builder = GraphBuilder { cost_factor, ..GraphBuilder::default() };
         builder.add_scan(model, [file].into_iter());
+        builder.add_consumer(model);
+        builder.finish_query(WorkloadClass::Dashboard, "dashboard".to_owned(), false)
+    }
+
+    /// A light query's tasks take 8 ms on average, and another's 100 ms.
+    fn draw_light_query(&mut self, cost_factor: f64) -> PlannedQuery {
+        let (template, task_count) = match self.random.random_ratio(9, 10) {
+            true => (LOOKUP_TEMPLATE, self.random.random_range(1..=4)),
+            false => (1, 32),
+        };
+        let first_task = self.random.random_range(0..256);
+        let files = (first_task..first_task + task_count).map(|index: u64| FileRange {
+            key: xxh3_64_with_seed(&(index % 256).to_le_bytes(), 0),
+            size_bytes: 2_000_000,
+        });
+        let model = StageModel {
+            nanos_per_byte: 1.6,
+            selectivity: 0.0,
+            fixed_output_bytes: 4000,
+            bucket_count: 1,
+        };
+        let mut builder = GraphBuilder { template, cost_factor, ..GraphBuilder::default() };
+        builder.add_scan(model, files);
         builder.add_consumer(model);
         builder.finish_query(WorkloadClass::Dashboard, "dashboard".to_owned(), false)
     }

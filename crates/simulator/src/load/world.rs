@@ -33,6 +33,8 @@ const REPLACEMENT_DELAY: Duration = Duration::from_secs(3);
 const NETWORK_LATENCY: Duration = Duration::from_micros(250);
 /// For each end.
 const MESSAGE_CPU_TIME: Duration = Duration::from_micros(60);
+/// For the node that passes a query on, and relays its result.
+const FORWARDING_CPU_TIME: Duration = Duration::from_millis(1);
 const PLANNING_CPU_TIME: Duration = Duration::from_millis(5);
 const SLOWDOWN_PROBE_TIME: Duration = Duration::from_millis(60);
 
@@ -57,6 +59,9 @@ pub(super) enum NodeStep {
     EndSlice(shoal_core::AttemptId),
     /// The catalog has answered.
     Plan(QueryId),
+    /// See [`LoadOptions::driver_millis`].
+    QueueDriverWork(QueryId),
+    EndDriverWork(QueryId),
     Submit(QueryId),
     /// This many bytes have passed through the link.
     CountTraffic(u64),
@@ -69,6 +74,7 @@ struct Client {
     /// Set while the query waits for admission.
     submission: Option<Submission>,
     is_accepted: bool,
+    is_keyed: bool,
 }
 
 pub(super) struct LoadWorld {
@@ -279,6 +285,7 @@ impl LoadWorld {
                 node_id,
                 submission: None,
                 is_accepted: false,
+                is_keyed: self.options.keyed,
             });
         }
         let interval = self.workload.draw_interval(load);
@@ -290,8 +297,15 @@ impl LoadWorld {
         let query_id = create_query_id(random_bits, STORE_EPOCH + now, Duration::from_hours(24), 0);
         let scheduler = &self.get_machine(client.node_id).node.scheduler;
         let driver = scheduler.choose_driver(client.query.class, query_id.0 as u64);
-        client.node_id =
-            driver.filter(|&it| !self.is_link_cut(client.node_id, it)).unwrap_or(client.node_id);
+        if let Some(driver) = driver.filter(|&it| !self.is_link_cut(client.node_id, it)) {
+            if self.options.driver_millis > 0 {
+                self.get_machine(client.node_id).charge_overhead(FORWARDING_CPU_TIME);
+                self.report.cpu_time += FORWARDING_CPU_TIME;
+                client.is_keyed = true;
+            }
+            self.report.forwarded_count += 1;
+            client.node_id = driver;
+        }
         let catalog_latency = draw_log_millis(&mut self.random, 15.0, 50.0);
         let machine = self.get_machine(client.node_id);
         let pinned_at = now + catalog_latency + 2 * machine.get_link_delay(SlowKind::StoreLink);
@@ -323,7 +337,7 @@ impl LoadWorld {
         let submission = Submission {
             header: Arc::new(header),
             graph: Arc::new(graph.clone()),
-            accept_rule: if self.options.keyed { AcceptRule::Keyed } else { AcceptRule::IfSlow },
+            accept_rule: if client.is_keyed { AcceptRule::Keyed } else { AcceptRule::IfSlow },
             planning_time: now - client.arrived_at,
         };
         let admission = node.scheduler.check_planned_query(node.read_clock(now), &submission);
@@ -418,7 +432,20 @@ impl LoadWorld {
                 let planner_count = 1 + self.options.threads / 4;
                 let planned_at = machine.planner.enqueue_work(now, duration / planner_count);
                 self.report.cpu_time += PLANNING_CPU_TIME;
-                self.schedule_step(node_id, planned_at, NodeStep::Submit(query_id));
+                let step = match self.options.driver_millis {
+                    0 => NodeStep::Submit(query_id),
+                    _ => NodeStep::QueueDriverWork(query_id),
+                };
+                self.schedule_step(node_id, planned_at, step);
+            }
+            NodeStep::QueueDriverWork(query_id) => {
+                machine.driver_queue.push_back(query_id);
+                self.start_slices(node_id);
+            }
+            NodeStep::EndDriverWork(query_id) => {
+                machine.busy_thread_count -= 1;
+                self.start_slices(node_id);
+                self.submit_query(node_id, query_id);
             }
             NodeStep::CountTraffic(size_bytes) => {
                 machine.transferred_bytes += size_bytes;
@@ -509,7 +536,9 @@ impl LoadWorld {
             | Action::StartTrial { .. }
             | Action::ImportOutput(..)
             | Action::RecordProfile(..)
+            | Action::RecordTakeover(..)
             | Action::AwaitSharedOutcome(..)
+            | Action::StopFollowing(_)
             | Action::RecordUnconfirmedCommit(..) => {}
         }
     }
