@@ -20,3 +20,6 @@ A new `ErrorKind` for a quota was rejected too: kinds are stored as their SQLSTA
 
 **Cost.** One more message a second to each of two peers while queries end, up to 1.5% of the memory limit for the copies, and three requests to each node for a ranking instead of one.
 A crash loses the last second of a node's costs.
+
+**A regression.** Another tester (a model) found that dashboards which computed until their timeout were blamed on the catalog. Their unfinished tasks have no report, so a few milliseconds of planning were
+the longest known step. A step now names a cause only if it took at least half as long as the unfinished ones (`test_timeout_of_a_running_task_is_not_blamed_on_the_catalog`).

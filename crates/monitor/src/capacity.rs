@@ -22,6 +22,8 @@ const SATURATED_UTILIZATION: f32 = 0.8;
 const MAX_UNSERVED_SHARE: f32 = 0.01;
 /// The cache is too small if more than this share of the bytes that scans use is loaded again.
 const MAX_RELOADED_SHARE: f32 = 0.1;
+/// An activity explains no latency if unfinished steps took over this multiple of its time.
+const MAX_UNFINISHED_RATIO: u64 = 2;
 /// For how long a zone without an active node is reported, after a crash in it.
 const LOST_ZONE_MICROS: u64 = 600_000_000;
 
@@ -230,7 +232,10 @@ impl Symptoms {
         let is_isolated = 2 * isolated_count > overview.nodes.len();
         // These two only repeat what another query, or an unknown step, waits for.
         let is_specific = |it: &Activity| !matches!(it, Activity::Following | Activity::Unfinished);
+        // A query that reaches its time limit spends most of it in a step that has no report.
+        let min_micros = breakdown.get_micros(Activity::Unfinished) / MAX_UNFINISHED_RATIO;
         let activity = breakdown.rank_activities().map(|(it, _)| it).find(is_specific);
+        let activity = activity.filter(|&it| breakdown.get_micros(it) >= min_micros);
         Self {
             resources,
             refused_share,

@@ -128,6 +128,10 @@ impl TimeBreakdown {
         self.0[activity as usize] += micros;
     }
 
+    pub(crate) fn get_micros(&self, activity: Activity) -> u64 {
+        self.0[activity as usize]
+    }
+
     pub(crate) fn sum_micros(&self) -> u64 {
         self.0.iter().sum()
     }

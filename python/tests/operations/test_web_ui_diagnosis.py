@@ -223,6 +223,15 @@ def test_timeouts_and_cancels_are_in_the_headline(nodes, page, setting, expected
     expect(page.locator("#capacity.limited")).to_contain_text(f"100% of dashboards {expected}")
 
 
+def test_timeout_of_a_running_task_is_not_blamed_on_the_catalog(nodes):
+    node = nodes.start_node("--threads=8")
+    query_id = submit_query(node, ENDLESS_QUERY, "dashboard", settings={"statement_timeout": "4s"})
+    call_api(node, f"/v1/queries/{query_id}/result", "dashboard")
+    wait_until(lambda: "exceed statement_timeout" in get_capacity(node)["summary"])
+
+    assert get_capacity(node)["bottleneck"] in ("queries", "cpu")
+
+
 def test_quota_is_not_a_lack_of_cpu(nodes, page):
     nodes.write_users(dashboard='workload_class = "dashboard", max_queries = 1', analyst="")
     node = nodes.start_node("--threads=8", "--dashboard-latency-objective=10m")
