@@ -22,12 +22,13 @@ The buffer of unlogged records, which has replicas, was not used: it drops its o
 
 **Cause.** Each change stores the session's whole state, which held up to 128 KiB of each table. The limit counted those states but did not check their writes.
 
-**Fix.** A state holds 128 KiB of rows in all, and the largest tables' rows move to files once. Each state is charged to the limit.
+**Fix.** A state holds no more rows than its lists of files take, from 4 to 128 KiB, and the largest tables' rows move to files once.
+A fixed 128 KiB was tried first: another tester (a model) then stored 33 MB by 740 inserts of 100 bytes. Each state is charged to the limit.
 Deleting superseded states was rejected: their conditional create orders concurrent calls, and a failed create is decided by reading it back.
 
-**Cost.** A query reads a file for such a table. A session at the limit cannot change its objects, not even by `DROP`.
+**Cost.** A query reads a file for such a table. A session at the limit cannot change its objects, not even by `DROP`. The states of single inserts still grow faster than their rows.
 
-**Tests.** `test_states_do_not_repeat_the_rows_of_many_small_tables` and `test_states_count_toward_the_storage_limit`.
+**Tests.** `test_states_do_not_repeat_the_rows_of_many_small_tables`, `…_of_single_inserts` and `test_states_count_toward_the_storage_limit`.
 
 ## Open: the files of a crashed node in a store that is over its quota
 

@@ -142,16 +142,27 @@ def test_states_do_not_repeat_the_rows_of_many_small_tables(url, directory):
         assert totals == [(14001, sum(range(index, index + 14000)) - 1)]
 
 
+def test_states_do_not_repeat_the_rows_of_single_inserts(url, directory):
+    session_id = create_session_id(url)
+    run_with_first_token(url, session_id, "CREATE TEMP TABLE t (n bigint, note text)")
+    for index in range(60):
+        run_with_first_token(url, session_id, f"INSERT INTO t VALUES ({index}, '{'x' * 1000}')")
+
+    assert max(it.stat().st_size for it in list_states(directory, session_id)) < 12 << 10
+    rows = run_with_first_token(url, session_id, "SELECT n FROM t ORDER BY n")
+    assert rows == [(index,) for index in range(60)]
+
+
 def test_states_count_toward_the_storage_limit(binary_directory, tmp_path):
     with LocalNodes(binary_directory, tmp_path) as nodes:
         node = nodes.start_node("--flight-listen=127.0.0.1:0", "--result-storage-limit=1MiB")
         url = f"grpc://{node['flight']}"
         session_id = create_session_id(url)
-        sql = "CREATE TEMP TABLE t AS SELECT n::bigint FROM generate_series(1, 14000) t(n)"
+        sql = f"CREATE TEMP VIEW long_text AS SELECT 1 AS n WHERE '{'x' * 100_000}' <> ''"
         run_with_first_token(url, session_id, sql)
 
         with pytest.raises(Error, match="result-storage-limit"):
-            for _ in range(20):
-                run_with_first_token(url, session_id, "INSERT INTO t VALUES (0)")
+            for index in range(20):
+                run_with_first_token(url, session_id, f"CREATE TEMP TABLE t{index} (n bigint)")
 
         assert sum(it.stat().st_size for it in list_states(tmp_path, session_id)) <= 1 << 20

@@ -21,6 +21,8 @@ use crate::schemas::conform_array;
 
 /// Up to this many bytes of a table's rows are in its session, and in the graph of each reader.
 pub(super) const MAX_INLINE_BYTES: usize = 128 << 10;
+/// [`limit_inline_rows`] leaves this many bytes in any session.
+const MIN_INLINE_LIMIT_BYTES: usize = 4 << 10;
 
 /// Self-contained Arrow IPC streams with the same types.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -140,17 +142,18 @@ impl SavedRows {
     }
 }
 
-/// Moves the largest inline rows of `objects` to files under the unused `file_id`, until all tables
-/// together have [`MAX_INLINE_BYTES`] at most.
+/// Moves the largest inline rows of `objects` to files under the unused `file_id`, until they take no
+/// more than the lists of files. Under single inserts, both then grow with the square root of the rows.
 pub async fn limit_inline_rows(
     objects: &mut TemporaryObjects,
     ledger: &Ledger,
     file_id: QueryId,
 ) -> Result<()> {
-    let mut tables = Vec::new();
+    let (mut tables, mut list_bytes) = (Vec::new(), 0);
     for (name, object) in objects.list_objects() {
         if let Some(table) = object.get_table() {
             let rows = SavedRows::from_object(object)?;
+            list_bytes += table.encoded_rows.len() - rows.inline.len();
             tables.push((rows, name.clone(), object.schema.clone(), table.on_commit));
         }
     }
@@ -158,7 +161,7 @@ pub async fn limit_inline_rows(
     let mut inline_bytes = 0;
     for (mut rows, name, schema, on_commit) in tables {
         inline_bytes += rows.inline.len();
-        if inline_bytes > MAX_INLINE_BYTES {
+        if inline_bytes > list_bytes.clamp(MIN_INLINE_LIMIT_BYTES, MAX_INLINE_BYTES) {
             rows.write_inline_rows(ledger, file_id).await?;
             objects.insert_object(&name, rows.create_object(schema, on_commit)?);
         }
