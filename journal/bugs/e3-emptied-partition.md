@@ -1,4 +1,4 @@
-# E3: on a local disk, a Hive partition that Spark had emptied was `58P01`
+# E3: on a local disk, a Hive partition that Spark has emptied is `58P01` (open)
 
 **Found** by a model, while it made a missing directory an error.
 
@@ -6,10 +6,7 @@
 
 **What failed.** The metastore has no evidence: with Spark 4.1 the partition keeps `numFiles=1` and its times, in a data source table and in a Hive table.
 
-**Fix.** The job writes `_SUCCESS` after it has deleted the directory. So a partition is empty if its nearest existing ancestor is in the table's directory, is not empty, and
-was last changed before that marker. A missing mount, a rename, a running job and a later deletion all stay errors.
+**A fix that was undone.** The job writes `_SUCCESS` after it has deleted the directory, so `38896ccd` read a partition as empty if its parent was last changed before that marker.
+But a directory that was lost then became empty too, with Spark's next commit to the table. That is a silent wrong answer, which is worse than this error.
 
-**Cost.** A directory that was lost is read as empty once Spark has committed to the table again, as in Spark and on an object store. An emptied partition is `58P01` again
-from another change of its parent directory until the next such commit.
-
-**Test.** `test_partition_that_spark_overwrote_without_rows_is_empty`, which was an expected failure.
+**Tests.** `test_partition_that_spark_overwrote_without_rows_is_empty` is expected to fail. `test_lost_partition_stays_an_error_after_another_commit` guards against that fix.

@@ -307,15 +307,24 @@ def test_char_column_equals_a_padded_value(hive):
         assert connection.execute(sql).fetchall() == [(1,)]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=psycopg.errors.UndefinedFile, reason="it equals a lost directory"
+)
 def test_partition_that_spark_overwrote_without_rows_is_empty(hive):
     hive.run_spark("CREATE TABLE db.emptied (id INT, p STRING) USING parquet PARTITIONED BY (p)")
     hive.run_spark("INSERT INTO db.emptied VALUES (1, 'a'), (2, 'b')")
     hive.run_spark("INSERT OVERWRITE db.emptied PARTITION (p = 'a') SELECT 3 WHERE false")
     assert hive.run_query("SELECT * FROM db.emptied") == [(2, "b")]
-    location = hive.client.get_partition("db", "emptied", ["b"]).sd.location
+
+
+def test_lost_partition_stays_an_error_after_another_commit(hive):
+    hive.run_spark("CREATE TABLE db.lost (id INT, p STRING) USING parquet PARTITIONED BY (p)")
+    hive.run_spark("INSERT INTO db.lost VALUES (1, 'a'), (2, 'b')")
+    location = hive.client.get_partition("db", "lost", ["b"]).sd.location
     shutil.rmtree(location.removeprefix("file:"))
+    hive.run_spark("INSERT INTO db.lost VALUES (3, 'a')")
     with pytest.raises(psycopg.errors.UndefinedFile, match="does not exist"):
-        hive.run_query("SELECT * FROM db.emptied")
+        hive.run_query("SELECT * FROM db.lost")
 
 
 def test_file_name_filter_is_refused_only_if_it_omits_a_file(hive):

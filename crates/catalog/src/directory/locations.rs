@@ -5,7 +5,6 @@
 
 use std::io::ErrorKind as IoErrorKind;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -26,9 +25,6 @@ use crate::{create_unsupported_error, run_decoder};
 
 /// Estimates the memory of an entry of [`LocationLoader::row_counts`].
 const ROW_COUNT_ENTRY_BYTES: u64 = 128;
-
-/// What a Spark job writes last.
-const SUCCESS_MARKERS: [&str; 2] = ["_SUCCESS", "._SUCCESS.crc"];
 
 /// The data files of one listing, in order of their paths.
 pub(crate) type LocationFiles = Arc<[ListedFile]>;
@@ -127,23 +123,6 @@ impl LocationLoader {
             }
         };
         run_decoder(self.storage.get_runtime(), read_inode).await
-    }
-
-    /// Returns whether `url`, a partition in `table_url` on a local disk, was already absent when a Spark job
-    /// last committed to the table. That is all that an `INSERT OVERWRITE` without rows leaves of it.
-    pub(crate) async fn is_absent_since_commit(&self, url: &str, table_url: &str) -> Result<bool> {
-        let paths = [url, table_url].map(|it| self.storage.find_local_path(it));
-        let [Some(path), Some(table_path)] = paths else { return Ok(false) };
-        let is_absent = move || {
-            let read_time = |path: &Path| std::fs::metadata(path).and_then(|it| it.modified()).ok();
-            let committed_at = SUCCESS_MARKERS.map(|it| read_time(&table_path.join(it)));
-            let parent = path.ancestors().find(|it| it.symlink_metadata().is_ok())?;
-            // An empty directory may be the mount point of a disk that this node lacks.
-            parent.read_dir().ok()?.next()?.ok()?;
-            let is_inside = parent != path && parent.starts_with(&table_path);
-            Some(is_inside && read_time(parent)? < committed_at.into_iter().max()??)
-        };
-        run_decoder(self.storage.get_runtime(), move || Ok(is_absent() == Some(true))).await
     }
 
     /// Returns the file at `url`, if there is one. An empty object is the marker of a directory.

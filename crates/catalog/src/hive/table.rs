@@ -176,15 +176,7 @@ impl HiveTable {
             storage.check_format(&subject)?;
         }
         let url = storage.get_url(&subject)?;
-        let files = match self.locations.list_files(url, self.store.get_listing_depth()).await {
-            Err(error)
-                if error.kind == ErrorKind::MissingFile
-                    && self.locations.is_absent_since_commit(url, &self.identity.url).await? =>
-            {
-                LocationFiles::default()
-            }
-            files => files?,
-        };
+        let files = self.locations.list_files(url, self.store.get_listing_depth()).await?;
         if !files.iter().all(|it| it.url.ends_with(&self.file_suffix)) {
             let feature = format!("Spark's option {FILE_FILTER_OPTION} with a file that it omits");
             return Err(crate::create_unsupported_error(&self.format_name(), feature));
