@@ -137,3 +137,27 @@ The Python tests had `no-query-sharing`. A model removed it, and counted the sha
 | A state's catch-ups on one node | Two nodes again, beside one. The counts hold for the cluster, or for each node if a request went to the backup |
 | Refuted predictions | Each query is confirmed again, unless it took longer than the check's timeout |
 | Congested links passed with a new traffic model | Sound: the test also passes with the former model, and with one that counts every transfer, as a node does |
+
+## Changes from `0c65275e` to `80f4f943`
+
+A tester (a model) who wrote none of the changes read each change to an existing test. The original statements of the two weakened rows were run again, on a debug build, and pass. Both are now restored.
+
+| Test | Change | As strict? | To restore |
+|---|---|---|---|
+| `test_takeover_memory.py` | The expected failure that ran a plan of 120 MiB at 512 MiB became a test that the node refuses it. The deferred plan shrank from 120 to 40 MiB | **No.** The refusal is sound, and the deferral is stricter, but no test now bounds the memory of a node that runs a resumed plan | The former loop (`running`, peak under 512 MiB) after a takeover, with a plan of 80 MiB. It peaks at 405 MiB |
+| `test_join_growth.py`, for M6's float key and CRASH-11's one bound and lateral subquery | The timeout grew from 2 to 60 s, and the rows fell from 500,000 and 300,000 to 200,000. It adds key types, spilling and exact counts | **No.** Its bound on time is 30 times looser, on less input | The three original statements, with their sizes and the timeout of 2 s |
+| `test_join_growth.py`, for `NOT IN` at 16 MiB | The keys are 20 MB instead of 60 MB. It checks exact counts, with and without NULL | Yes: they still exceed the limit, and the originals pass | |
+| The rest of `test_known_resource_bugs.py` | M1, M3 and M5 moved to `test_large_writes.py`, `test_encoding_memory.py` and `rare_forms.slt` | Yes. M1 allows 216 files instead of 400, and M3 also checks the rows | |
+| `test_known_revocation_bugs.py` | Moved to `test_revocation.py` | Yes, with more kinds of revocation | |
+| `test_followers_survive_their_leader` | The stalled node has `--disable=avoidance` | Yes: that keeps the leader on the node that gets the fault. The assertions are the same | |
+| `test_stalled_submission_does_not_repeat_the_keys_write` | The proxy holds hedges too | Yes: a hedge that passed removed the fault | |
+| `test_writes_succeed_while_their_directory_is_being_emptied` | It no longer runs on MinIO | Yes for Shoal: that case ran none of its code | |
+| `test_commit_races.py` | The expected failure with a rename after 7 s became a passing test of a rename, and an expected failure of a copy | Yes. The first orders the rename after the confirmation, and the second keeps the open part | |
+| `test_misconfigured_nodes.py` | The case `empty` has a third node | Yes: its former setup of two nodes is a new test, which requires an error and no file on either disk | |
+| `test_flight_sessions.py` | The storage limit is filled by a long view instead of a table's rows | Yes. The limit, the 20 statements and both assertions are the same, and a new test bounds the states of inserts | |
+| `admission/tests.rs` | The heavy query is added after the queue is filled, and four tests are added | Yes: the former assertion stays, and one precedes it | |
+| The simulator | New options, actions and tests. `--driver-millis` is 0 by default | Yes. No seed, bound or workload of an existing test changed | |
+| `conftest.py` | All tests run with query sharing | Stricter. The tests that need repeated runs use `make_distinct`, whose comment is now inside the statement | |
+| `test_planning_timeout.py` | 2 s to overrun, instead of 5 s | Stricter | |
+| `test_predictions.py`, `test_incremental_queries.py` | Each query is checked, and two nodes are back | Stricter. The wait for a count of runs is now `>=`, followed by an upper bound | |
+| Removed expected failures in `test_degraded_ledger.py`, `test_full_store.py`, `test_ledger_copies.py`, `test_node_local_faults.py`, `test_costs.py`, `test_known_limits.py`, `test_vended_credentials.py`, `test_hive.py`, `test_transactions.py`, `test_char_columns.py`, `test_trino_rules.py` and the dialect's tests | They are ordinary tests, or cases of `rare_forms.slt` | Yes, with the same assertions or more | |

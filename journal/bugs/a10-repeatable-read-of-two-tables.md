@@ -21,3 +21,6 @@ is `40001`, where it was read before. A writer whose clock is ahead by some time
 `test_repeatable_read_hides_a_commit_that_was_prepared_earlier` is expected to fail.
 
 **Tests.** `test_repeatable_read_sees_all_tables_at_one_moment` and those after it.
+
+**A regression.** A tester (a model) read a table as empty in 9 of 234 transactions beside pyiceberg's `overwrite`. That is one commit with two entries in the snapshot log, and the rewind chose the first.
+The moment is now rounded down to a commit of the metadata log, and is `40001` if that log has none so early (`test_repeatable_read_sees_no_snapshot_inside_a_commit`).

@@ -38,3 +38,7 @@ and a schema is selected before its manifest list is read. `test_rollback_outlas
 
 A copy of a `numeric(p, s)[]` column, its elements and slices, and `coalesce`, `CASE`, `nullif`, `greatest` and `least` of one declared type refused 1.255 instead of rounding it. Only scalar columns and `ARRAY[…]` passed the
 declaration on. `bind/declared_decimals.rs` now follows PostgreSQL's rules, but for `ARRAY(subquery)`, which still refuses. The test is `test_computed_column_keeps_a_declared_scale`.
+
+**A regression.** A tester (a model) stored rounded and trimmed values after a rollback and another engine's append. One change selected a write's rules by the snapshots' ancestry,
+while another left only the current snapshot in a commit's tree. The rules are now selected as the file is decoded (`test_write_after_a_rollback_and_another_engines_append_keeps_the_restored_rules`).
+That decoding also refused snapshot IDs that are printed as unsigned, which reads accept.

@@ -13,3 +13,5 @@
 
 **Tests.** `test_percentile_spills_below_other_operators` in `python/tests/memory/test_aggregate_spilling.py`. The last two causes show only at the tester's size, so no test fails without their fixes.
 `test_long_lists_of_partial_states_keep_their_pairs` checks the division.
+
+**Open.** A tester (a model) got `53200` at 64 and 100 MiB for a percentile of text beside `count(DISTINCT …)`, with one frequent group among 1.2 million rows. Each aggregate alone passes. No fix was tried.

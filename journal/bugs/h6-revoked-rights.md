@@ -33,3 +33,6 @@ A `REPEATABLE READ` transaction sees rows appear when it gains an entitlement. A
 **Not changed.** Flight SQL's token still encodes the password. It ends with that password, and a sealed one would end each connection at a change of `peer_secret`.
 
 **Test.** `security/test_revocation.py`, and those of sessions and `nextUri`s in `test_ldap.py` and `test_single_sign_on.py`.
+
+**A node's start.** A tester's history (a model's) had a revoked user read rows at a node that had waited for the store, and so served its old configuration for 2 s.
+A node now compares its files once more as soon as it has started (`test_starting_node_has_the_current_grants`). Its ports open milliseconds before that.

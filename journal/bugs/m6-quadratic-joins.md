@@ -35,6 +35,9 @@ favours the joins that DataFusion ran before: the last three. No release build w
 | Unique `bytea` key | 0.86, 0.82 | 1.65, 1.56 |
 | `<` that keeps half of 9 million pairs | 1.42, 1.47 | 2.02, 1.97 |
 
+A tester (a model) then compared release builds by the nodes' CPU time. Equality keys took 0.2 to 1.18 times as much, and `BETWEEN` 1.25 to 1.39 times. One inequality took 2.0 times as much with 90 build rows,
+1.6 times with 365 and 0.6 times from 1,000. So its index now needs 512 rows instead of 64. That change was not measured.
+
 **Still open.** A condition without an equality or an inequality tests every pair, as does a volatile key below a right join.
 So do the rows with a NULL in a `NOT IN` of several columns.
 

@@ -53,7 +53,7 @@ pub use commit::{
     is_shadowed_partition_field,
 };
 pub use iceberg::{MetadataTableKind, NewFile};
-pub use iceberg::{Transform, decompress_avro_blocks, parse_primitive_type, select_current_rules};
+pub use iceberg::{Transform, decompress_avro_blocks, parse_primitive_type};
 pub use join_pruning::prune_by_small_inputs;
 pub use options::{CatalogDefinition, CatalogOptions};
 pub use peer_lookups::LookupPeers;

@@ -97,8 +97,8 @@ fn visit_miniblocks(
         (read_count()?, read_count()?, read_count()?);
     let miniblock_length = block_length.checked_div(miniblock_count).filter(|it| *it > 0)?;
     let mut remaining_count = total_count.checked_sub(1).filter(|it| *it < max_count)?;
-    let first_value = i32::try_from(read_zigzag(&mut input)?).ok()?;
-    visit(Miniblock { min_delta: first_value.into(), bit_width: 0, value_count: 1, packed: &[] });
+    let first_value = read_zigzag(&mut input).filter(|it| (-1 << 31..1 << 32).contains(it))?;
+    visit(Miniblock { min_delta: first_value, bit_width: 0, value_count: 1, packed: &[] });
     while remaining_count > 0 {
         let min_delta = read_zigzag(&mut input).filter(|it| it.unsigned_abs() < 1 << 32)?;
         let bit_widths = input.split_off(..miniblock_count)?;

@@ -234,10 +234,13 @@ async fn serve_until_signal(
     let metrics = install_metrics_recorder()?;
     // Tokio's handler outlives the stream, so a node without `--config` ignores SIGHUP.
     let hangups = signal(SignalKind::hangup())?;
-    let reloader =
+    let mut reloader =
         config_path.map(|path| ConfigReloader::new(path, files, hangups, catalogs, &options));
     let zone = options.zone.clone();
     let node = Node::start(options, Storage::new(Handle::current()), metrics).await?;
+    if let Some(reloader) = &mut reloader {
+        reloader.reload_if_changed(&node).await;
+    }
     let mut interrupts = signal(SignalKind::interrupt())?;
     let mut terminations = signal(SignalKind::terminate())?;
     let announcement =

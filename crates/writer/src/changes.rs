@@ -166,7 +166,9 @@ impl CommitEnvironment for Writer {
             snapshot.updates[0]["snapshot"]["summary"][KEY_RECORD_KEY] =
                 json!(key).to_string().into();
         }
-        archive_column_rules(metadata, &mut updates);
+        if let (Change::UpdateTable { .. }, Some(table)) = (&plan.change, &base) {
+            archive_column_rules(table, &mut updates);
+        }
         updates.extend(snapshot.updates);
         Ok(PreparedChange { base, updates, urls: snapshot.urls, storage })
     }

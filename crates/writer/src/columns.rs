@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, StringViewArray, UInt32Array, new_null_array};
 use arrow::compute::take;
 use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
 use serde_json::{Map, Value, json};
-use shoal_catalog::select_current_rules;
+use shoal_catalog::StoredObject;
 use shoal_commit::{FileLayout, RowChanges, RowClause};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_functions::decimals::NUMERIC;
@@ -53,11 +53,12 @@ pub(crate) fn format_column_rules(schema: &Value, columns: &Fields) -> Option<St
     Some(Map::from_iter(rules)).filter(|it| !it.is_empty()).map(|it| Value::from(it).to_string())
 }
 
-/// Makes a commit's snapshot begin a period of rules if it changes the [`COLUMN_RULES_PROPERTY`] of `metadata`,
+/// Makes a commit's snapshot begin a period of rules if it changes the [`COLUMN_RULES_PROPERTY`] of `table`,
 /// or if a rollback has restored other rules. The property's value is kept for the existing snapshots.
-pub(crate) fn archive_column_rules(metadata: &Value, updates: &mut Vec<Value>) {
+pub(crate) fn archive_column_rules(table: &StoredObject, updates: &mut Vec<Value>) {
+    let metadata = &table.metadata;
     let previous = metadata["properties"][COLUMN_RULES_PROPERTY].as_str().unwrap_or("{}");
-    let restored = select_current_rules(metadata).filter(|it| it != previous);
+    let restored = table.get_column_rules().filter(|it| *it != previous);
     let has_rules = |update: &Value| update["updates"][COLUMN_RULES_PROPERTY].is_string();
     if let Some(rules) = restored.as_ref().filter(|_| !updates.iter().any(has_rules)) {
         updates

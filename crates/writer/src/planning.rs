@@ -286,8 +286,7 @@ impl Writer {
             WriteAction::Insert | WriteAction::Truncate | WriteAction::ChangeRows { .. } => {
                 let table = target.get_writable_table()?;
                 let mut current = target.create_current_layout(&table.metadata)?;
-                let rules = shoal_catalog::select_current_rules(&table.metadata);
-                let fields = describe_input_columns(&current, rules.as_deref(), dialect)?;
+                let fields = describe_input_columns(&current, table.get_column_rules(), dialect)?;
                 input_columns = Some(map_columns(&mut current, &fields, write, dialect)?);
                 table_fields = Some(fields);
                 (layout, has_rows) =

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 from contextlib import closing
 from pathlib import Path
 
@@ -97,3 +98,19 @@ def test_plan_that_a_node_cannot_run_is_left_to_a_larger_node(nodes):
     assert get_metric(small_node, "shoal_takeovers_total") == 0
     assert read_peak_bytes(small_node) < 512 * MIB
     assert call_api(large_node, f"/v1/queries/{record.name}").json()["state"] == "running"
+
+
+@pytest.mark.parametrize("plan_mib", [LARGE_PLAN_MIB, 80])
+def test_resumed_plan_within_its_share_runs_within_the_memory_limit(nodes, plan_mib):
+    start_node(nodes, "4GiB")
+    record = start_endless_query(nodes, plan_mib)
+    kill_nodes(nodes)
+    node = start_node(nodes, "512MiB")
+
+    wait_until(lambda: get_metric(node, "shoal_takeovers_total") > 0)
+    deadline = time.monotonic() + 15
+    while time.monotonic() < deadline:
+        status = call_api(node, f"/v1/queries/{record.name}").json()
+        assert status.get("state") == "running", status
+        assert read_peak_bytes(node) < 512 * MIB
+        time.sleep(0.5)

@@ -135,3 +135,26 @@ def test_input_of_long_strings_is_not_broadcast(binary_directory, tmp_path):
         nodes.write_table("db.t", {"n": np.arange(5000), "text": payloads}, file_count=8)
 
         assert "shuffled by" in str(run_query(nodes.start_node(), sql))
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected"),
+    [
+        ("SELECT count(*) FROM db.visits WHERE tenant IN (SELECT tenant FROM db.visits)", 500_000),
+        ("SELECT count(*) FROM db.t a JOIN db.t b ON a.n > b.n + 299998", 1),
+        (
+            """SELECT row_count > 0 FROM db.t a,
+            LATERAL (SELECT count(*) AS row_count FROM db.t b WHERE b.n % 7 <> a.n) counts
+            WHERE row_count > 0 LIMIT 1""",
+            True,
+        ),
+    ],
+    ids=["float_key", "one_bound", "lateral"],
+)
+def test_join_of_larger_tables_ends_within_its_timeout(binary_directory, tmp_path, sql, expected):
+    with LocalNodes(binary_directory, tmp_path, memory_limit="512MiB") as nodes:
+        nodes.write_table("db.t", {"n": np.arange(300_000)})
+        nodes.write_table("db.visits", {"tenant": np.arange(500_000) % 2 * 0.5})
+        with connect_postgres(nodes.start_node()) as connection:
+            connection.execute("SET statement_timeout = '2s'")
+            assert connection.execute(sql).fetchall() == [(expected,)]

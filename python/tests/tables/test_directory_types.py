@@ -188,7 +188,8 @@ def test_duckdb_integers_with_deltas_of_33_bits(warehouse, name):
     code = "((hash(range) % 4294967296)::bigint - 2147483648)::int"
     values = f"""SELECT range AS id, {code} AS code, if(range % 7 = 0, NULL, code) AS nullable,
         [code, NULL, -1 - code] AS codes, (hash(range) % 4294967296)::uinteger AS unsigned,
-        if(range < 2500, range::int, code) AS mixed FROM range(5001)"""
+        if(range < 2500, range::int, code) AS mixed,
+        (3232235520 + range)::uinteger AS address FROM range(5001)"""
     path = warehouse.write_text(f"db/{name}/a.parquet", "")
     duckdb.sql(f"COPY ({values}) TO '{path}' (PARQUET_VERSION V2)")
     assert "DELTA_BINARY_PACKED" in pq.read_metadata(path).row_group(0).column(1).encodings

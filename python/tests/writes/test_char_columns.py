@@ -203,6 +203,16 @@ def test_rollback_restores_the_types_of_its_snapshot(cluster):
         assert fetch_rows(connection, sql) == [("a ",), ("c ",)]
 
 
+def test_write_after_a_rollback_and_another_engines_append_keeps_the_restored_rules(cluster):
+    name = "db.restored_and_appended"
+    with cluster.connect() as connection:
+        replace_and_roll_back(cluster, connection, name, "'a '::text AS c", "'b'::char(3) AS c")
+        cluster.load_table(name).append(pa.table({"c": ["b "]}))
+        connection.execute(f"INSERT INTO {name} VALUES ('c '), ('longer')")
+        expected = [("a ",), ("b ",), ("c ",), ("longer",)]
+        assert fetch_rows(connection, f"TABLE {name} ORDER BY 1") == expected
+
+
 def test_write_after_a_rollback_keeps_the_restored_rules(cluster):
     name, time = "db.rewritten", "'2020-01-01 00:00:00.7'"
     columns = f"'a'::char(3) AS c, {time}::timestamp(0) AS at, 1.25::numeric(38, 2) AS n"

@@ -311,6 +311,20 @@ def test_repeatable_read_sees_all_tables_at_one_moment(cluster, connection, tabl
         assert list_ids(reader, f"{table}_copy") == ids
 
 
+def test_repeatable_read_sees_no_snapshot_inside_a_commit(cluster, connection, table):
+    connection.execute(f"CREATE TABLE {table}_copy AS TABLE {table}")
+    copy = cluster.load_table(f"{table}_copy")
+    rows = copy.scan().to_arrow()
+    with cluster.connect() as reader:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        ids = list_ids(reader, table)
+        with copy.transaction() as transaction:
+            transaction.delete("true")
+            connection.execute(f"INSERT INTO {table} VALUES (4)")
+            transaction.append(rows)
+        assert list_ids(reader, f"{table}_copy") == ids
+
+
 def test_repeatable_read_advances_until_a_table_that_it_has_read_changes(writer, connection, table):
     second, third, fourth = (f"{table}_{it}" for it in range(3))
     for name in (second, third):

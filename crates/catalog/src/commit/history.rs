@@ -14,6 +14,7 @@ use shoal_core::{
 };
 
 use crate::create_corrupt_error;
+use crate::iceberg::select_current_rules;
 
 const HISTORY_KEYS: [&str; 4] = ["snapshots", "snapshot-log", "statistics", "partition-statistics"];
 /// What a tree takes for an object, and for each further field or element, beyond their text.
@@ -23,8 +24,9 @@ const TREE_ELEMENT_BYTES: u64 = 64;
 #[derive(Deserialize)]
 #[serde(rename_all = "kebab-case")]
 struct SnapshotFields<'a> {
-    snapshot_id: i64,
-    parent_snapshot_id: Option<i64>,
+    /// Some writers print an ID as unsigned.
+    snapshot_id: i128,
+    parent_snapshot_id: Option<i128>,
     sequence_number: Option<i64>,
     #[serde(borrow)]
     summary: Option<BTreeMap<Cow<'a, str>, &'a RawValue>>,
@@ -42,8 +44,8 @@ impl SnapshotFields<'_> {
             |key: &str| serde_json::from_str::<String>(self.summary.as_ref()?.get(key)?.get()).ok();
         let key = find_text(KEY_RECORD_KEY).and_then(|it| serde_json::from_str(&it).ok());
         SnapshotEntry {
-            id: self.snapshot_id,
-            parent_id: self.parent_snapshot_id,
+            id: self.snapshot_id as i64,
+            parent_id: self.parent_snapshot_id.map(|it| it as i64),
             sequence_number: self.sequence_number,
             operation: match find_text("operation").as_deref() {
                 Some("append") => SnapshotOperation::Append,
@@ -103,11 +105,17 @@ impl<'a> RawDocument<'a> {
         }
         let fields = fields.map(|(key, text)| Ok((key.clone(), self.parse_value(text)?)));
         let mut metadata = Value::Object(fields.collect::<Result<Map<_, _>>>()?);
-        let (entries, current) = self.decode_snapshots(metadata["current-snapshot-id"].as_i64())?;
+        let current_id = i128::deserialize(&metadata["current-snapshot-id"]).ok();
+        let (entries, current) = self.decode_snapshots(current_id.map(|it| it as i64))?;
         if let Some(current) = current {
             metadata["snapshots"] = vec![current].into();
         }
         Ok((metadata, entries))
+    }
+
+    /// Returns the column rules of the current snapshot. They may be those of one of its ancestors.
+    pub(super) fn decode_current_rules(&self, metadata: &Value) -> Option<String> {
+        select_current_rules(metadata, self.fields.get("snapshots").map_or("[]", |it| it.get()))
     }
 
     /// Returns the file of `next`, which extends `base`, the result of [`Self::decode_metadata`]. It shares

@@ -28,6 +28,7 @@ const SHARED_DOCUMENT_COUNT: usize = 2;
 #[derive(Debug, Default)]
 pub(super) struct History {
     pub snapshots: Vec<SnapshotEntry>,
+    pub column_rules: Option<String>,
     /// Of the stored content.
     digest: u128,
     /// The size of the decompressed content.
@@ -96,11 +97,15 @@ impl MetadataFiles {
             return Ok(shared.clone());
         }
         let json = decompress_document(url, &content, max_bytes)?.map_or(content, Bytes::from);
-        let (metadata, snapshots) = RawDocument::parse(url, &json)?.decode_metadata(max_bytes)?;
+        let raw_document = RawDocument::parse(url, &json)?;
+        let (metadata, snapshots) = raw_document.decode_metadata(max_bytes)?;
+        let column_rules = raw_document.decode_current_rules(&metadata);
         let size_bytes = json.len() as u64;
         let json = (json.len() <= MAX_RETAINED_BYTES).then_some(json);
-        let document =
-            (Arc::new(metadata), Arc::new(History { snapshots, digest, size_bytes, json }));
+        let document = (
+            Arc::new(metadata),
+            Arc::new(History { snapshots, column_rules, digest, size_bytes, json }),
+        );
         if document.1.json.is_none() {
             let mut shared = self.shared_documents.lock();
             if shared.len() == SHARED_DOCUMENT_COUNT {

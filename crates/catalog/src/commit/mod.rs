@@ -52,6 +52,11 @@ impl StoredObject {
         &self.history.snapshots
     }
 
+    /// Returns the column rules of a table's current snapshot.
+    pub fn get_column_rules(&self) -> Option<&str> {
+        self.history.column_rules.as_deref()
+    }
+
     pub(crate) fn get_size_bytes(&self) -> u64 {
         self.history.size_bytes
     }

@@ -116,11 +116,12 @@ impl RuleHistory {
     }
 }
 
-/// Returns the column rules of the current snapshot of the Iceberg table `metadata`.
-pub fn select_current_rules(metadata: &Value) -> Option<String> {
+/// Returns the column rules of the current snapshot of the Iceberg table `metadata`, whose list of
+/// snapshots has the JSON text `snapshots`.
+pub(crate) fn select_current_rules(metadata: &Value, snapshots: &str) -> Option<String> {
     let properties = metadata["properties"].as_object()?;
     let snapshots = match properties.keys().any(|it| it.starts_with(EARLIER_RULES_PREFIX)) {
-        true => Vec::<Snapshot>::deserialize(&metadata["snapshots"]).unwrap_or_default(),
+        true => serde_json::from_str::<Vec<Snapshot>>(snapshots).unwrap_or_default(),
         false => Vec::new(),
     };
     let current_id = i128::deserialize(&metadata["current-snapshot-id"]).ok().map(|it| it as i64);

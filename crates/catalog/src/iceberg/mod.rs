@@ -27,7 +27,7 @@ mod view;
 pub(crate) use self::history::HistorySource;
 pub(crate) use self::manifest::Manifest;
 pub(crate) use cache::{ListKey, ManifestCache, find_current_list_key};
-pub use column_rules::select_current_rules;
+pub(crate) use column_rules::select_current_rules;
 pub use container::decompress_avro_blocks;
 pub(crate) use manifest_list::{ManifestFile, ManifestList};
 pub(crate) use metadata::{CurrentState, Snapshot, TableMetadata, decompress_document};

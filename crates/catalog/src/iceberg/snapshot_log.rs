@@ -67,6 +67,12 @@ impl ManifestCache {
         millis: i64,
     ) -> Result<Option<TableVersion>> {
         let metadata = self.complete_metadata(metadata).await?;
+        // One commit of pyiceberg can log several snapshots, of which only the last was ever visible.
+        let last_commit_ms = Some(metadata.last_updated_ms).filter(|it| *it <= millis);
+        let earlier_commit = find_version_at(&metadata.metadata_log, millis);
+        let Some(millis) = last_commit_ms.or(earlier_commit.map(|it| it.timestamp_ms)) else {
+            return Ok(None);
+        };
         let time = TableVersion::AsOf { micros: millis.saturating_mul(1000) };
         let version = match self.resolve_time(metadata, &time).await {
             Err(Error { kind: ErrorKind::InvalidParameter, .. }) => return Ok(None),

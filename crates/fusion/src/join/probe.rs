@@ -22,7 +22,7 @@ use crate::program::Usage;
 use crate::{BuildSide, create_fallback_error};
 
 /// Testing one inequality for fewer build rows costs less than searching them.
-const MIN_SEARCHED_ROW_COUNT: usize = 64;
+const MIN_SEARCHED_ROW_COUNT: usize = 512;
 
 /// A hash, nested-loop or cross join of record batches.
 pub struct BatchJoin {

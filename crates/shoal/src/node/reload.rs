@@ -48,6 +48,13 @@ impl ConfigReloader {
         Self { path, catalogs, peer_listen, client_ports, files, hangups, server, limits }
     }
 
+    /// Applies a change that was made while `node` started, which may have waited long for the store.
+    pub(super) async fn reload_if_changed(&mut self, node: &Node) {
+        if self.files.read_versions() != self.files {
+            self.reload_config(node).await;
+        }
+    }
+
     /// Applies every change to `node`, and never completes.
     pub(super) async fn run_reloads(mut self, node: &Node) {
         loop {
