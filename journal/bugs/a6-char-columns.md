@@ -39,3 +39,5 @@ Two neighbours were fixed with them. `greatest` and `least` returned the last of
 **Cost.** Arrow clients see the key `shoal.column_rule` in the metadata of such a column. `greatest` of floats, `numeric`, intervals and `jsonb` computes a key for each value, which was not timed.
 
 **Open.** `1ef05d79` recorded no `varchar`, so nothing tells it from `text` in its tables. A declared `text[]` has the Arrow type of an inferred one, which must be trimmed. A map is printed unpadded.
+
+**A regression that the full tests found.** After the rules for arrays were rewritten, a subscript took `char(n)` only from the array's own type. Hive and Delta tables declare it on the element's field, so `codes[1] = 'a   '` was false. The subscript reads both again (`test_char_column_equals_a_padded_value`).

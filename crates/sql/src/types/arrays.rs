@@ -286,7 +286,11 @@ impl Typer {
     pub(crate) fn bind_subscript(&self, collection: Bound, key: Bound) -> Result<Bound> {
         match collection.get_kind() {
             Kind::Array => {
-                let modifier = collection.get_text_modifier();
+                // An array of a Hive or Delta table declares `char(n)` on its element's field.
+                let element_type = collection.sql_type.get_element_type();
+                let modifier = collection
+                    .get_text_modifier()
+                    .or(element_type.and_then(|it| it.get_char_type()).map(Modifier::Char));
                 let element =
                     call_function("array_element", vec![collection, self.clamp_index(key, 0)?])?;
                 Ok(element.with_text_modifier(modifier))
