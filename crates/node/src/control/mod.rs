@@ -173,9 +173,11 @@ impl ControlHandle {
         request: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let mut is_isolated = self.is_isolated.clone();
+        // The channel's read lock must be released before `request` is dropped, which locks it again.
+        let wait_for_isolation = async { is_isolated.wait_for(|&it| it).await.is_ok() };
         tokio::select! {
             biased;
-            Ok(_) = is_isolated.wait_for(|&is_isolated| is_isolated) => {
+            true = wait_for_isolation => {
                 let message = "this node has lost its peers and the store: connect to another node";
                 Err(Error::new(ErrorKind::Unavailable, message))
             }
