@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -448,6 +449,21 @@ def test_backup_continues_from_the_state_of_a_lost_evaluator(wallboard):
     for panel in INVERTIBLE_PANELS:
         assert 0 < wallboard.measure_refresh(panel, COMPUTED_ROWS) < LARGE_ROW_COUNT / 20, panel
     wallboard.refresh_panels(panels)
+
+
+def test_backup_that_was_unavailable_receives_an_unchanged_state(wallboard):
+    (evaluator, _), (backup, _) = wallboard.nodes
+    panel_count = 16
+    with ExitStack() as stack:
+        os.kill(backup["pid"], signal.SIGSTOP)
+        stack.callback(os.kill, backup["pid"], signal.SIGCONT)
+        for index in range(panel_count):
+            sql = f"SELECT kind, count(*) {FACTS} AND kind <= {index} GROUP BY 1"
+            run_query(evaluator, sql.format(range=wallboard.advance_range()))
+        time.sleep(1.5)
+    # The backup computes a state itself if it was asked to before it counted as silent.
+    sources = [REPLICAS, BACKGROUND_RUNS, FOREGROUND_RUNS]
+    wait_until(lambda: sum(get_metric(backup, it) for it in sources) >= panel_count)
 
 
 def start_recurring_panel(start_wallboard, node_count: int = 2) -> tuple[Wallboard, str]:

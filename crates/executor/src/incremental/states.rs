@@ -49,8 +49,16 @@ struct Entry {
     query: Arc<RecurringQuery>,
     /// Whether another node has computed the state.
     is_replica: bool,
-    /// The last transfer from this node, and the nodes of the query at that time.
-    replication: Option<(Instant, Vec<NodeId>)>,
+    last_transfer: Option<LastTransfer>,
+}
+
+/// The last transfer of a state from this node.
+struct LastTransfer {
+    started_at: Instant,
+    /// The other nodes of the query at that time.
+    node_ids: Vec<NodeId>,
+    /// Whether all of them have received the state.
+    is_delivered: bool,
 }
 
 /// The state of a query on its way to another node.
@@ -65,6 +73,7 @@ pub(crate) struct StateReplica {
 /// A state that is due to be sent to `node_ids`.
 pub(crate) struct StateTransfer {
     pub(crate) node_ids: Vec<NodeId>,
+    pub(crate) state_key: u128,
     query: (Recurrence, GraphForm),
     state: Option<GraphState>,
 }
@@ -123,10 +132,10 @@ impl StateStore {
         let mut entries = self.entries.lock();
         let earlier = entries.remove(&query.state_key);
         let has_grown = earlier.as_ref().is_none_or(|it| size_bytes > it.size_bytes + (1 << 20));
-        let replication = earlier.and_then(|it| it.replication);
+        let last_transfer = earlier.and_then(|it| it.last_transfer);
         entries.insert(
             query.state_key,
-            Entry { state, size_bytes, used_at, query, is_replica, replication },
+            Entry { state, size_bytes, used_at, query, is_replica, last_transfer },
         );
         drop(entries);
         if has_grown {
@@ -134,7 +143,8 @@ impl StateStore {
         }
     }
 
-    /// Returns the states that have changed since their interval began, or whose nodes have changed.
+    /// Returns the states whose nodes have changed, and those that are changed or undelivered at the
+    /// end of their interval.
     /// `list_nodes` returns the other nodes that should have the query of a recurrence key.
     pub(crate) fn take_due_transfers(
         &self,
@@ -147,18 +157,28 @@ impl StateStore {
             let node_ids = list_nodes(query.0.key);
             let size_bytes = entry.size_bytes.min(MAX_REPLICATED_BYTES);
             let delay = Duration::from_secs(size_bytes / REPLICATION_BYTES_PER_SECOND);
-            let is_due = entry.replication.as_ref().is_none_or(|(sent_at, earlier_ids)| {
-                node_ids != *earlier_ids
-                    || entry.used_at > *sent_at
-                        && now - *sent_at >= MIN_REPLICATION_INTERVAL + delay
+            let is_due = entry.last_transfer.as_ref().is_none_or(|last| {
+                node_ids != last.node_ids
+                    || (entry.used_at > last.started_at || !last.is_delivered)
+                        && now - last.started_at >= MIN_REPLICATION_INTERVAL + delay
             });
             let state = is_due.then(|| state.copy_scans())?;
-            entry.replication = Some((now, node_ids.clone()));
+            let (state_key, is_delivered) = (entry.query.state_key, node_ids.is_empty());
+            entry.last_transfer =
+                Some(LastTransfer { started_at: now, node_ids: node_ids.clone(), is_delivered });
             let state =
                 Some(state).filter(|it| it.get_memory_bytes() as u64 <= MAX_REPLICATED_BYTES);
-            (!node_ids.is_empty()).then_some(StateTransfer { node_ids, query, state })
+            (!node_ids.is_empty()).then_some(StateTransfer { node_ids, state_key, query, state })
         };
         self.entries.lock().values_mut().filter_map(take_transfer).collect()
+    }
+
+    /// Records that all nodes of the last transfer of `state_key` have received it.
+    pub(crate) fn record_delivery(&self, state_key: u128) {
+        let mut entries = self.entries.lock();
+        if let Some(last) = entries.get_mut(&state_key).and_then(|it| it.last_transfer.as_mut()) {
+            last.is_delivered = true;
+        }
     }
 
     pub(super) fn remove_state(&self, key: u128) {

@@ -107,17 +107,21 @@ impl ResultIndex {
         transfers
     }
 
-    async fn replicate_state(&self, mut transfer: StateTransfer) -> Result<()> {
-        let mut node_ids = Vec::new();
-        for node_id in std::mem::take(&mut transfer.node_ids) {
+    async fn replicate_state(&self, transfer: StateTransfer) -> Result<()> {
+        let (state_key, mut node_ids) = (transfer.state_key, Vec::new());
+        for &node_id in &transfer.node_ids {
             // A transfer to a silent node would delay the others by its timeout.
             node_ids.extend(self.peers.is_eligible(node_id).await.then_some(node_id));
         }
+        let is_complete = node_ids == transfer.node_ids;
         let encoding = spawn_blocking(|| transfer.encode_replica());
         let (index_key, replica) = encoding.await.map_err(wrap_error)??;
         for node_id in node_ids {
             let request = Request { index_key, operation: Operation::Replicate(replica.clone()) };
             send_request(&*self.peers, node_id, &[], request).await?;
+        }
+        if is_complete {
+            self.states.record_delivery(state_key);
         }
         Ok(())
     }
