@@ -35,4 +35,6 @@ A `REPEATABLE READ` transaction sees rows appear when it gains an entitlement. A
 **Test.** `security/test_revocation.py`, and those of sessions and `nextUri`s in `test_ldap.py` and `test_single_sign_on.py`.
 
 **A node's start.** A tester's history (a model's) had a revoked user read rows at a node that had waited for the store, and so served its old configuration for 2 s.
-A node now compares its files once more as soon as it has started (`test_starting_node_has_the_current_grants`). Its ports open milliseconds before that.
+A node now compares its files once more as soon as it has started (`test_starting_node_has_the_current_grants`).
+That first fix left the servers running during the comparison. A second tester (a model) queued requests at the bound ports, and a revoked user's `CREATE TABLE … AS` committed in 2 of 3 runs.
+The servers now accept connections only after it (`test_request_that_waited_for_the_start_has_the_current_grants`).

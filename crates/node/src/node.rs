@@ -24,6 +24,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{Mutex, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use crate::control::query_counts::QueryCounter;
 use crate::control::{ControlHandle, ControlLoop, NodeState};
@@ -91,6 +92,8 @@ pub struct Node {
     control: ControlHandle,
     query_log: Arc<QueryLog>,
     clients: Drain,
+    /// The servers accept no connection until this is cancelled.
+    serving_signal: CancellationToken,
     /// None of these ends while the node is healthy.
     tasks: Mutex<JoinSet<Result<()>>>,
     _runtimes: [DedicatedRuntime; 4],
@@ -112,7 +115,7 @@ pub struct NodeAddresses {
 }
 
 impl Node {
-    /// Joins the cluster of `options.ledger_url` and starts to serve clients.
+    /// Joins the cluster of `options.ledger_url`. Clients wait for [`Self::serve_clients`].
     pub async fn start(
         options: NodeOptions,
         storage: Storage,
@@ -386,15 +389,19 @@ impl Node {
         let server_options = options.server;
         let clients = server_options.drain.clone();
         tasks.spawn(Users::maintain_signing_keys(server_options.users.clone()).map(Ok));
-        tasks.spawn(
+        let servers = [
             serve_postgres(postgres_listener, service.clone(), server_options.clone())
-                .map_err(report_failure),
-        );
-        tasks.spawn(
+                .map_err(report_failure)
+                .boxed(),
             serve_flight(flight_listener, service.clone(), server_options.clone())
-                .map_err(report_failure),
-        );
-        tasks.spawn(serve_http(http_listener, service, server_options).map_err(report_failure));
+                .map_err(report_failure)
+                .boxed(),
+            serve_http(http_listener, service, server_options).map_err(report_failure).boxed(),
+        ];
+        let serving_signal = CancellationToken::new();
+        for server in servers {
+            tasks.spawn(serving_signal.clone().cancelled_owned().then(|()| server));
+        }
 
         let addresses =
             NodeAddresses { id, pg, flight, http, peer: cluster.get_local_member().address };
@@ -407,9 +414,15 @@ impl Node {
             control,
             query_log,
             clients,
+            serving_signal,
             tasks: tasks.into(),
             _runtimes: [control_thread, transfer_threads, analyst_threads, query_log_thread],
         })
+    }
+
+    /// Accepts connections from now on, including those that were opened during the start.
+    pub fn serve_clients(&self) {
+        self.serving_signal.cancel();
     }
 
     /// Returns the node's ID and addresses.

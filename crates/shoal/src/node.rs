@@ -241,6 +241,7 @@ async fn serve_until_signal(
     if let Some(reloader) = &mut reloader {
         reloader.reload_if_changed(&node).await;
     }
+    node.serve_clients();
     let mut interrupts = signal(SignalKind::interrupt())?;
     let mut terminations = signal(SignalKind::terminate())?;
     let announcement =
