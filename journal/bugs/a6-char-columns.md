@@ -41,3 +41,5 @@ Two neighbours were fixed with them. `greatest` and `least` returned the last of
 **Open.** `1ef05d79` recorded no `varchar`, so nothing tells it from `text` in its tables. A declared `text[]` has the Arrow type of an inferred one, which must be trimmed. A map is printed unpadded.
 
 **A regression that the full tests found.** After the rules for arrays were rewritten, a subscript took `char(n)` only from the array's own type. Hive and Delta tables declare it on the element's field, so `codes[1] = 'a   '` was false. The subscript reads both again (`test_char_column_equals_a_padded_value`).
+A tester (a model) then found 20 of 45 expressions on such an array false for a padded value. The column's type now takes `char(n)` from its element, which fixes those of PostgreSQL's dialect (`test_char_arrays.py`).
+**Open:** 11 of Trino's dialect, among them `contains`, `array_max`, `slice`, `||` and the field of an element. No fix was tried for them.

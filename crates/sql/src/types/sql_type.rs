@@ -190,6 +190,11 @@ impl SqlType {
             (Kind::Text, _) if ColumnRule::from_field(field) == Some(ColumnRule::Varchar) => {
                 sql_type.with_modifier(Modifier::Varchar)
             }
+            // A Hive or Delta table declares `char(n)` on the field of an array's element.
+            (Kind::Array, _) => {
+                let char_type = sql_type.get_element_type().and_then(|it| it.get_char_type());
+                sql_type.with_char_type(char_type.filter(|it| it.is_foreign))
+            }
             _ => sql_type,
         }
     }
