@@ -16,3 +16,6 @@
 
 About 35 calls that build huge values were tried on a node of 512 MiB. Trino's `regexp_extract_all` of 40 million matches ended it. The kernels that split a text or list its matches grew their results without a check.
 They now count them in a `GrowingResult`, which also lets a cancel stop them. A limit on `string_to_array` was tried and removed: it refused arrays that fit. The test is `test_array_of_more_parts_than_fit_in_memory_is_refused`.
+
+That test expected the function's own message, and failed once in CI: the memory guard stops a query at half of the limit, which is about where the function refuses, so the two race. The function's check is now tested with a
+fixed amount of free memory (`function_result_that_exceeds_the_free_memory_is_refused`). The node's test accepts either `53200`, and also asserts the peak memory, that the threads stop and that the node answers.

@@ -7,6 +7,7 @@ import psycopg
 import pytest
 
 from support.local_nodes import LocalNodes, connect_postgres, run_query
+from support.nodes import wait_until
 
 # A node that ignores its limit aborts here, long before it could harm the machine.
 PREFIX = ["prlimit", "--data=4000000000"]
@@ -43,10 +44,14 @@ def test_like_pattern_of_megabytes_needs_no_memory(node):
 
 @pytest.mark.parametrize("function", ["regexp_extract_all", "split"])
 def test_array_of_more_parts_than_fit_in_memory_is_refused(node, function):
-    # The large input leaves little memory, so that few parts are built.
     sql = f"SELECT cardinality({function}(repeat('a', 60000000 * n), 'a')) FROM db.one"
-    with pytest.raises(psycopg.errors.OutOfMemory, match=f"{function} needs"):
+    # The function's own check races the memory guard. crates/sql tests that check alone.
+    with pytest.raises(psycopg.errors.OutOfMemory, match=f"({function}|the query) needs"):
         run_query(node, sql)
+
+    wait_until(lambda: count_running_threads(node) == 0)
+    assert run_query(node, "TABLE db.one") == [(1,)]
+    assert read_peak_mib(node) < LIMIT_MIB
 
 
 def test_pattern_whose_groups_do_not_fit_is_refused_before_its_search(node):

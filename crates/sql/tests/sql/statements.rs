@@ -188,8 +188,16 @@ async fn constants_count_once_for_each_row_of_a_concatenation() {
 #[tokio::test]
 async fn function_result_that_exceeds_the_free_memory_is_refused() {
     shoal_sql::set_memory_probe(|| Some(200_000_000));
-    let result = run_query(&create_session(), "SELECT repeat('x', 250000000) = ''", &[]).await;
-    assert_eq!(result.unwrap_err().kind, ErrorKind::OutOfMemory);
+    for (function_name, arguments) in [
+        ("repeat", "'x', 250000000"),
+        ("split", "repeat('a', 8000000), 'a'"),
+        ("regexp_extract_all", "repeat('a', 8000000), 'a'"),
+    ] {
+        let sql = format!("SELECT {function_name}({arguments}) IS NULL");
+        let error = run_query(&create_session(), &sql, &[]).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::OutOfMemory, "{error}");
+        assert!(error.to_string().contains(&format!("{function_name} needs")), "{error}");
+    }
 }
 
 #[tokio::test]
