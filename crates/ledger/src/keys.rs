@@ -222,6 +222,10 @@ fn reformat_query_key(key: &str) -> Option<String> {
             format_crash_marker(id.parse().ok()?, parse_node_id(node)?)
         }
         [RESULTS, _, id, "manifest"] => format_legacy_manifest(id.parse().ok()?),
+        // A query keeps the ID of format 2 that its idempotency key was bound to.
+        [RESULTS, _, id, writer, sequence, "arrows", "zst"] => {
+            format_result_file(id.parse().ok()?, parse_node_id(writer)?, sequence.parse().ok()?)
+        }
         [RESULTS, _, id, writer, sequence, "arrows"] => {
             let (writer, sequence) = (parse_node_id(writer)?, sequence.parse::<u64>().ok()?);
             format!("{}.{writer}-{sequence}.arrows", format_legacy_stem(id.parse().ok()?))
@@ -280,6 +284,7 @@ mod tests {
             format_release(id, 2),
             format_crash_marker(id, NodeId(7)),
             format_manifest(id),
+            format_result_file(id, NodeId(7), 3),
             format!("results/5/{id}.{}-3.arrows", NodeId(7)),
         ] {
             assert!(is_own(&key, 100), "{key}");

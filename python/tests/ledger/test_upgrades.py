@@ -55,6 +55,30 @@ def test_query_that_is_cancelled_without_a_driver_is_listed(nodes):
     wait_until(lambda: run_query(node, sql) == [(query_id,)])
 
 
+def test_manual_names_each_prefix_that_a_bucket_policy_must_allow():
+    root = Path(__file__).parents[3]
+    sources = "".join(it.read_text() for it in root.glob("crates/ledger/src/*.rs"))
+    constants = re.findall(r'const \w+(?<!FEATURE): &str = "([a-z][a-z-]+)";', sources)
+    prefixes = {*constants, "views", "policy-tables"}
+    format_2_prefixes = {
+        "cluster",
+        "shoal-reserved-space",
+        "members",
+        "active",
+        "progress",
+        "results",
+    }
+    format_2_prefixes |= {"heartbeats", "bindings", "challenges", "retentions", "deletions"}
+
+    def list_missing(path: str) -> set[str]:
+        text = (root / path).read_text()
+        return {it for it in prefixes if not re.search(f"`{it}[/`]", text)}
+
+    assert {"token-key", "shoal-grants-in-use"} <= prefixes
+    assert list_missing("docs/contributing/ledger-format.md") == set()
+    assert list_missing("CHANGELOG.md") <= format_2_prefixes
+
+
 def test_node_without_peers_is_warm_under_dashboard_load(nodes):
     node = nodes.start_node()
     run_query(node, "SELECT sum(id) FROM sales.orders", "dashboard")
