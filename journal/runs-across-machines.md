@@ -58,3 +58,8 @@ not reduce their duplicates and polls when the store is slow.
 suggested that the full run would pass. It gave 1.85: ten minutes contain 14 moves of the slow set
 and 10 kills, and the worst of 541 windows decides. A run with 400,000 rows a task, which would have
 met the 2 ms that a task should take, was prepared and not made: the budget allowed one attempt.
+
+## The run after the change of admission
+
+**Question.** Does the brief's run on 400 nodes keep p99 under 3 s in every window with admission by measured cost, and if not, is the engine or the hypervisor the cause? One machine cannot answer that:
+the delays of the last run were in the catalog's lookups and in the claims of tasks among 400 peers. The smallest cluster has 59 machines of 8 cores. Two of them rehearse first.
