@@ -60,9 +60,21 @@ def run_server(
             process.kill()
 
 
+def find_free_port() -> int:
+    """Return a port that stays in `TIME_WAIT` for a minute.
+
+    Linux does not assign it to another socket meanwhile, but a server with `SO_REUSEADDR` binds it.
+    """
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()),
+    ):
+        listener.accept()[0].close()
+        return int(listener.getsockname()[1])
+
+
 def find_free_address() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return f"127.0.0.1:{listener.getsockname()[1]}"
+    return f"127.0.0.1:{find_free_port()}"
 
 
 def is_listening(address: str) -> bool:

@@ -7,6 +7,7 @@ import socket
 import threading
 import time
 from contextlib import ExitStack
+from http.client import HTTPResponse
 
 import requests
 
@@ -27,6 +28,12 @@ def send_request(node: dict, path: str, body: str = "") -> socket.socket:
     method = "POST" if body else "GET"
     client.sendall(f"{method} {path} HTTP/1.1\r\n{headers}\r\n\r\n{body}".encode())
     return client
+
+
+def read_error_code(client: socket.socket) -> str:
+    with HTTPResponse(client) as response:
+        response.begin()
+        return json.load(response)["error"]["code"]
 
 
 def test_node_with_waiting_clients_survives_its_isolation(binary_directory, start_stand_in):
@@ -52,8 +59,10 @@ def test_node_with_waiting_clients_survives_its_isolation(binary_directory, star
             run_query(node, f"SELECT {index}")
             isolation_count = count_isolations()
             with ExitStack() as stack:
-                for _ in range(WAITER_COUNT):
+                waiters = [
                     stack.enter_context(send_request(node, f"/v1/queries/{query_id}/result"))
+                    for _ in range(WAITER_COUNT)
+                ]
                 time.sleep(0.4)
                 is_store_cut.set()
                 stack.callback(is_store_cut.clear)
@@ -64,7 +73,7 @@ def test_node_with_waiting_clients_survives_its_isolation(binary_directory, star
                 os.kill(peer["pid"], signal.SIGSTOP)
                 stack.callback(os.kill, peer["pid"], signal.SIGCONT)
                 wait_until(lambda count=isolation_count: count_isolations() > count)
-                time.sleep(0.3)
+                assert set(map(read_error_code, waiters)) == {"58030"}
             requests.get(f"http://{node['http']}/health/ready", timeout=TIMEOUT_SECONDS)
             wait_until(lambda: is_ready(node))
             nodes.wait_for_members()

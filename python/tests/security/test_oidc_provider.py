@@ -10,9 +10,10 @@ import pytest
 import requests
 from playwright.sync_api import expect
 
+from shoal_check.cluster import find_free_port
 from support.browser import requires_chromium, run_browser
 from support.local_nodes import PASSWORD, LocalNodes
-from support.login_servers import fetch_token, find_free_port, run_provider
+from support.login_servers import fetch_token, run_provider
 from support.nodes import TIMEOUT_SECONDS, assert_no_secret_is_stored
 from support.oauth_client import query_with_bearer
 from support.protocols import query_all_protocols

@@ -1,8 +1,11 @@
 """A node that has waited for the store starts with the grants that apply by then."""
 
+import os
 import threading
-import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
+from pathlib import Path
+from typing import TextIO
 
 import psycopg
 import pytest
@@ -12,6 +15,7 @@ from ledger.test_ledger_retention import start_proxied_node
 from shoal_check.cluster import find_free_address
 from support.http_mocks import forward_request
 from support.local_nodes import LocalNodes, run_query
+from support.nodes import wait_until
 
 
 def test_starting_node_has_the_current_grants(binary_directory, start_stand_in):
@@ -46,10 +50,20 @@ class FixedPortNodes(LocalNodes):
         return command
 
 
-@pytest.mark.parametrize("attempt", range(3))
-def test_request_that_waited_for_the_start_has_the_current_grants(
-    binary_directory, start_stand_in, attempt
-):
+def open_fifo(path: Path) -> TextIO:
+    """Open `path` for writing once it has a reader."""
+    descriptors = []
+
+    def try_open() -> list[int]:
+        with suppress(OSError):
+            descriptors.append(os.open(path, os.O_WRONLY | os.O_NONBLOCK))
+        return descriptors
+
+    wait_until(try_open)
+    return os.fdopen(descriptors[0], "w")
+
+
+def test_request_that_waited_for_the_start_has_the_current_grants(binary_directory, start_stand_in):
     has_request, is_available = threading.Event(), threading.Event()
 
     def create_reply(request, body):
@@ -72,9 +86,14 @@ def test_request_that_waited_for_the_start_has_the_current_grants(
         nodes.write_users(ann='tables = ["db.*"], write_tables = ["db.*"]')
         start = pool.submit(start_proxied_node, nodes, store, create_reply, "--allow-writes")
         assert has_request.wait(30)
-        nodes.write_users(ann="tables = []")
-        statuses = pool.map(create_table, range(8))
-        time.sleep(0.5)
+        # The node's second read of its configuration lasts until this FIFO is closed.
+        nodes.config_path.unlink()
+        os.mkfifo(nodes.config_path)
+        creations = [pool.submit(create_table, index) for index in range(8)]
         is_available.set()
+        with open_fifo(nodes.config_path) as fifo:
+            wait(creations, timeout=1)
+            nodes.write_users(ann="tables = []")
+            fifo.write(nodes.config_path.read_text())
         start.result()
-        assert set(statuses) == {403}
+        assert {it.result() for it in creations} == {403}

@@ -20,7 +20,13 @@ from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.table import Table
 
-from shoal_check.cluster import find_free_address, is_healthy, is_listening, run_server
+from shoal_check.cluster import (
+    find_free_address,
+    find_free_port,
+    is_healthy,
+    is_listening,
+    run_server,
+)
 from support.certificates import create_certificate
 from support.rest_catalog import CLIENT_ID, CLIENT_SECRET, WAREHOUSE, RestServer
 from support.s3_server import S3Server
@@ -134,10 +140,7 @@ def run_seaweedfs(_: S3Server, directory: Path) -> Iterator[CatalogServer]:
     """SeaweedFS is both the REST catalog and the object store."""
     services = ["master", "volume", "filer", "s3"]
     flags = [f"{name}.port{suffix}" for name in services for suffix in ["", ".grpc"]]
-    ports: set[str] = set()
-    while len(ports) <= len(flags):
-        ports.add(find_free_address().split(":")[1])
-    port_flags = dict(zip([*flags, "s3.port.iceberg"], ports, strict=True))
+    port_flags = {flag: find_free_port() for flag in [*flags, "s3.port.iceberg"]}
     store = S3Server(f"http://127.0.0.1:{port_flags['s3.port']}", directory)
     url = f"http://127.0.0.1:{port_flags['s3.port.iceberg']}"
     command = ["weed", "server", f"-dir={directory}", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-s3"]

@@ -1,34 +1,21 @@
 """OpenLDAP and npm's oidc-provider on loopback. `cargo xtask setup` installs both."""
 
 import json
-import socket
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from random import SystemRandom
 
 import pytest
 import requests
 
+from shoal_check.cluster import find_free_address, is_listening
 from support.certificates import create_certificate
 from support.local_nodes import PASSWORD
 from support.nodes import TIMEOUT_SECONDS, wait_until
 
 SUFFIX = "dc=example,dc=com"
 SERVICE_DN, SERVICE_PASSWORD = f"cn=shoal,{SUFFIX}", "p27182-service"
-
-
-def find_free_port() -> int:
-    """It is below the ephemeral ports, so that no client takes it while its server is down."""
-    return next(
-        it for it in SystemRandom().sample(range(24500, 25000), 100) if not is_listening(it)
-    )
-
-
-def is_listening(port: int) -> bool:
-    with socket.socket() as client:
-        return client.connect_ex(("127.0.0.1", port)) == 0
 
 
 @contextmanager
@@ -106,8 +93,8 @@ def run_openldap(target_directory: Path, directory: Path, entries: str) -> Itera
         modify_command = [command[0], "-Tmodify", *command[1:]]
         subprocess.run(modify_command, input=f"{changes}\n", text=True, env=environment, check=True)
 
-    ports = {scheme: find_free_port() for scheme in ["ldap", "ldaps"]}
-    urls = {scheme: f"{scheme}://127.0.0.1:{port}" for scheme, port in ports.items()}
+    addresses = {scheme: find_free_address() for scheme in ["ldap", "ldaps"]}
+    urls = {scheme: f"{scheme}://{address}" for scheme, address in addresses.items()}
     with run_process([*command, "-d0", "-h", " ".join(urls.values())], env=environment) as process:
-        wait_until(lambda: all(map(is_listening, ports.values())))
+        wait_until(lambda: all(map(is_listening, addresses.values())))
         yield urls | {"certificate": certificate, "process": process, "modify": modify_entries}

@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -30,6 +31,12 @@ def run_node(
             yield json.loads(line)
         finally:
             process.kill()
+
+
+def kill_node(node: dict) -> None:
+    """Return once the process has exited, and so changes no more files."""
+    os.kill(node["pid"], signal.SIGKILL)
+    os.waitid(os.P_PID, node["pid"], os.WEXITED | os.WNOWAIT)
 
 
 def wait_until(condition: Callable[[], object]) -> None:

@@ -2,22 +2,18 @@
 
 import json
 import os
-import socket
 import subprocess
 import sys
 from contextlib import ExitStack
+
+from shoal_check.cluster import find_free_address
 
 TIMEOUT_SECONDS = 600
 MACHINE_COUNT = 2
 
 
-def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return int(listener.getsockname()[1])
-
-
 def test_machines_follow_one_fault_schedule_on_an_aliased_lake(binary_directory, tmp_path):
-    options = f"--machines {MACHINE_COUNT} --stand-in 127.0.0.1:{find_free_port()} --replicas"
+    options = f"--machines {MACHINE_COUNT} --stand-in {find_free_address()} --replicas"
     options += " --nodes 3 --threads 1 --shipments 2000 --days 4 --files-per-day 2"
     options += " --aliases 3 --history-days 5 --history-file-rows 100 --compact-every 2"
     options += " --rate 120 --analyst-rate 40 --warm-up 0s --steps 6s@1,4s@2 --commit-every 1s"

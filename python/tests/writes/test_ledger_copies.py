@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+import threading
 import time
 
 import pyarrow as pa
@@ -15,7 +16,7 @@ from shoal_faults.http_proxy import run_proxy
 from shoal_faults.writes.faults import copy_ledger
 from support.catalog_servers import run_hadoop, run_sqlite
 from support.local_nodes import call_api, run_query, submit_query
-from support.nodes import TIMEOUT_SECONDS, get_metric, wait_until
+from support.nodes import TIMEOUT_SECONDS, get_metric, kill_node, wait_until
 from support.writable_clusters import WritableCluster
 
 INSERT = "INSERT INTO db.t VALUES (1)"
@@ -36,7 +37,7 @@ def cluster(binary_directory, stand_in, tmp_path):
 
 def kill_nodes(cluster):
     while cluster.nodes:
-        os.kill(cluster.nodes.pop()["pid"], signal.SIGKILL)
+        kill_node(cluster.nodes.pop())
 
 
 def list_lake(cluster):
@@ -145,6 +146,13 @@ def test_keyed_write_is_not_repeated_after_a_rollback(cluster):
 
 
 def test_cancelled_drop_does_not_apply_after_a_rollback(binary_directory, stand_in, tmp_path):
+    is_cut, request_lock = threading.Event(), threading.Lock()
+
+    def forward_unless_committing(request):
+        with request_lock:
+            is_refused = is_cut.is_set() or b'"Committing"' in request.body
+            return (503, {}, b"") if is_refused else request.forward()
+
     with (
         run_sqlite(stand_in, tmp_path) as server,
         run_proxy(stand_in.endpoint) as proxy,
@@ -155,12 +163,14 @@ def test_cancelled_drop_does_not_apply_after_a_rollback(binary_directory, stand_
         (stand_in.root / "drop-ledger").mkdir()
         cluster.ledger, cluster.ledger_url = stand_in.root / "drop-ledger", "s3://drop-ledger"
         node = cluster.start_node(environment={"AWS_ENDPOINT_URL": proxy.url})
-        outage = 503, {}, b""
-        proxy.intercept = lambda it: outage if b'"Committing"' in it.body else None
+        proxy.intercept = forward_unless_committing
         query_id = submit_query(node, "DROP TABLE db.t")
         copy_ledger(cluster.ledger, tmp_path / "backup")
         assert cancel_query(node, query_id)["state"] == "cancelled"
         kill_nodes(cluster)
+        # A request of the killed node may still be on its way to the ledger.
+        with request_lock:
+            is_cut.set()
         roll_back_ledger(cluster)
         assert "40003" in str(wait_for_status(cluster.start_node(), query_id).get("error"))
         assert server.writer.table_exists("db.t")

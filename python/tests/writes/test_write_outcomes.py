@@ -1,18 +1,20 @@
 """A write's client gets its outcome or 40003, and only the client's node decides what it may do."""
 
 import os
-import shutil
+import re
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
+from pathlib import Path
 
 import psycopg
 import pytest
 import requests
 from psycopg import errors
 
+from shoal_faults.writes.faults import copy_ledger
 from support.catalog_servers import run_sqlite
 from support.http_mocks import forward_request, run_http_server
 from support.local_nodes import PASSWORD, call_api, connect_postgres, run_query, submit_query
@@ -81,7 +83,12 @@ def run_cluster(binary_directory, stand_in, directory):
 def cluster(binary_directory, stand_in, tmp_path_factory):
     """`front` and `read_only` forward analysts' statements to `peer`, where maria is an owner."""
     with run_cluster(binary_directory, stand_in, tmp_path_factory.mktemp("outcomes")) as cluster:
-        start_node = partial(cluster.start_proxied_node, stand_in, owner=OWNER)
+
+        def start_node(name, *arguments, **options):
+            # A busy machine could make `peer` slow, and the others would then run its statements.
+            arguments += ("--disable=avoidance",)
+            return cluster.start_proxied_node(stand_in, name, *arguments, owner=OWNER, **options)
+
         dashboards = "--workload-classes=dashboard"
         cluster.peer = start_node("peer", "--workload-classes=analyst", maria=OWNER)
         cluster.front = start_node("front", dashboards, maria=RESTRICTED, omar=OWNER)
@@ -98,21 +105,23 @@ def execute(node, sql, user="owner", password=PASSWORD, role=None):
 
 
 @contextmanager
-def hold_requests(node, text, method="PUT"):
-    """Delay each request whose path has `text` until the block ends."""
+def hold_requests(nodes, pattern, method="PUT"):
+    """Delay each request of `nodes` whose path matches `pattern` until the block ends."""
     has_arrived, may_continue = threading.Event(), threading.Event()
 
     def intercept(request, forward):
-        if request.command == method and text in request.path:
+        if request.command == method and re.search(pattern, request.path):
             has_arrived.set()
             may_continue.wait(60)
         return forward()
 
-    node["intercept"] = intercept
+    for node in nodes:
+        node["intercept"] = intercept
     try:
         yield has_arrived
     finally:
-        node["intercept"] = forward_unchanged
+        for node in nodes:
+            node["intercept"] = forward_unchanged
         may_continue.set()
 
 
@@ -129,8 +138,10 @@ def hold_requests(node, text, method="PUT"):
 def test_reload_during_a_write_leaves_its_outcome(cluster, client, new_users):
     node, sql = cluster.peer, "INSERT INTO db.reloaded SELECT * FROM db.orders"
     execute(node, "CREATE OR REPLACE TABLE db.reloaded (tenant bigint)")
+    # A node with slow ledger writes forwards the statement. The query log has Parquet files too.
+    held_uploads = hold_requests([node, cluster.front], r"/reloaded.*\.parquet")
     try:
-        with ThreadPoolExecutor() as executor, hold_requests(node, ".parquet") as has_arrived:
+        with ThreadPoolExecutor() as executor, held_uploads as has_arrived:
             outcome = executor.submit(client, node, sql, "maria", PASSWORD, None)
             assert has_arrived.wait(30), outcome
             cluster.reload_users(node, owner=OWNER, **new_users)
@@ -143,7 +154,7 @@ def test_reload_during_a_write_leaves_its_outcome(cluster, client, new_users):
 def test_forwarded_creation_that_loses_its_reply_succeeds(cluster, client):
     table = f"db.forwarded_{client.__name__}"
     # The peer runs the query, and replies only once it has read the time of its accept record.
-    with hold_requests(cluster.peer, "/active/", "HEAD"):
+    with hold_requests([cluster.peer], "/active/", "HEAD"):
         sql = f"CREATE TABLE {table} AS SELECT 1 AS id"
         assert client(cluster.front, sql, "owner", PASSWORD, None) == 1
     assert cluster.count_rows(table) == 1
@@ -154,7 +165,7 @@ def test_forwarded_write_that_has_failed_never_commits(cluster):
     execute(cluster.peer, "CREATE TABLE db.source AS SELECT 1 AS id; CREATE TABLE db.late (id int)")
     with (
         ThreadPoolExecutor() as executor,
-        hold_requests(cluster.peer, "/active/") as has_arrived,
+        hold_requests([cluster.peer], "/active/") as has_arrived,
     ):
         outcome = executor.submit(
             execute, cluster.front, "INSERT INTO db.late SELECT id FROM db.source"
@@ -294,7 +305,7 @@ def test_trino_client_continues_on_a_restored_ledger(binary_directory, stand_in,
             old, f"SELECT random() FROM {NUMBERS} x(a), UNNEST(sequence(1, 99)) y(b)"
         )
         ledger = stand_in.root / cluster.ledger_url.removeprefix("s3://")
-        shutil.copytree(ledger, f"{ledger}-copy")
+        copy_ledger(ledger, Path(f"{ledger}-copy"))
         assert fetch_page(old, insert)["updateCount"] == 1
         first_page = fetch_page(old, query)
         os.kill(old["pid"], signal.SIGKILL)
@@ -312,7 +323,7 @@ def test_trino_drop_is_not_repeated_on_a_restored_ledger(binary_directory, stand
         execute(old, "CREATE TABLE db.t (id int)")
         drop = post_statement(old, "DROP TABLE db.t")
         ledger = stand_in.root / cluster.ledger_url.removeprefix("s3://")
-        shutil.copytree(ledger, f"{ledger}-copy")
+        copy_ledger(ledger, Path(f"{ledger}-copy"))
         assert "error" not in fetch_page(old, drop)
         execute(old, "CREATE TABLE db.t AS SELECT 1 AS id")
         os.kill(old["pid"], signal.SIGKILL)
