@@ -8,4 +8,4 @@
 
 **Test.** `test_oversized_aggregate_does_not_end_a_node_with_a_full_disk` in `python/tests/memory/test_memory_isolation.py`. No test isolates the cache's part.
 
-**Still open.** The exit remains for a block that fits nowhere, because stable Rust cannot unwind from a failed allocation. Three other oversized queries did not reach it.
+The exit for a block that fits nowhere is in `k42-block-that-fits-nowhere.md`.

@@ -14,7 +14,7 @@ use datafusion::logical_expr::{
 };
 
 use crate::deadline::check_deadline;
-use crate::result_size::check_allocation;
+use crate::result_size::{check_allocation, check_free_memory};
 
 const ELEMENT_BYTES: f64 = 8.0;
 const VIEW_BYTES: f64 = 16.0;
@@ -33,6 +33,7 @@ struct Measure<'a> {
     bytes: f64,
     text: &'a str,
     is_text: bool,
+    is_null_text: bool,
 }
 
 /// Wraps `function` if it is one that needs a limit.
@@ -50,9 +51,14 @@ pub fn bound_function(function: &mut Arc<ScalarUDF>) {
         "concat_ws" => |row| sum_bytes(&row[1..]) + row[0].bytes * (row.len() as f64 - 2.0),
         "array_replace_all" | "array_replace_n" => |row| row[0].number * row[2].bytes,
         "encode" => |row| 2.0 * row[0].bytes,
+        "string_to_array" => |row| row[0].bytes + VIEW_BYTES * count_fields(row[0], row[1]),
         _ => return,
     };
-    *function = Arc::new(BoundedFunction { inner: function.clone(), estimate_bytes }.into());
+    // A result that is at most 17 times as large as the input has only to fit in memory.
+    let check_bytes =
+        if function.name() == "string_to_array" { check_free_memory } else { check_allocation };
+    let inner = function.clone();
+    *function = Arc::new(BoundedFunction { inner, estimate_bytes, check_bytes }.into());
 }
 
 /// Returns the size of `arguments` once each constant is repeated for `row_count` rows.
@@ -83,6 +89,15 @@ fn count_added_bytes(row: &[Measure]) -> f64 {
     }
 }
 
+/// Returns the length of the result of `string_to_array`.
+fn count_fields(source: Measure, delimiter: Measure) -> f64 {
+    match delimiter.text {
+        _ if delimiter.is_null_text || !delimiter.is_text => source.text.chars().count() as f64,
+        "" => 1.0,
+        delimiter => source.text.split(delimiter).count() as f64,
+    }
+}
+
 /// The function itself refuses a step of zero.
 fn count_steps(row: &[Measure]) -> f64 {
     match row {
@@ -97,6 +112,7 @@ fn count_steps(row: &[Measure]) -> f64 {
 struct BoundedFunction {
     inner: Arc<ScalarUDF>,
     estimate_bytes: Estimator,
+    check_bytes: fn(&str, usize) -> Result<()>,
 }
 
 impl ScalarUDFImpl for BoundedFunction {
@@ -137,7 +153,7 @@ impl ScalarUDFImpl for BoundedFunction {
         }
         // A constant array that a statement spells out must be folded, however long it is.
         if call.number_rows > 1 || total_bytes > call.args.len() as f64 * MAX_LITERAL_BYTES {
-            check_allocation(self.name(), total_bytes as usize)?;
+            (self.check_bytes)(self.name(), total_bytes as usize)?;
         }
         self.inner.invoke_with_args(call)
     }
@@ -174,10 +190,11 @@ fn measure_values(values: &ArrayRef) -> Result<Vec<Measure<'_>>> {
         DataType::Timestamp(TimeUnit::Nanosecond, _) => 1.0,
         data_type if data_type.is_integer() => 1.0,
         DataType::Utf8View => {
-            let texts = values.as_string_view().iter().map(Option::unwrap_or_default);
-            return Ok(texts
-                .map(|text| Measure { number: 0.0, bytes: text.len() as f64, text, is_text: true })
-                .collect());
+            let texts = values.as_string_view().iter().map(|value| {
+                let (text, is_null_text) = (value.unwrap_or_default(), value.is_none());
+                Measure { number: 0.0, bytes: text.len() as f64, text, is_text: true, is_null_text }
+            });
+            return Ok(texts.collect());
         }
         _ => {
             if let Some(intervals) = values.as_primitive_opt::<IntervalMonthDayNanoType>() {

@@ -13,6 +13,7 @@ import pytest
 from memory.test_memory_limits import MIB, PREFIX, create_texts, read_peak_bytes
 from memory.test_request_memory import measure_memory_mib
 from support.local_nodes import LocalNodes, connect_postgres, run_query, submit_query
+from support.nodes import wait_until
 
 LIMIT_MIB = 512
 WIDE_ROWS = "SELECT n, repeat('x', 1000) || n FROM generate_series(1, {}) t (n)"
@@ -56,6 +57,28 @@ def test_oversized_aggregate_does_not_end_a_node_with_a_full_disk(cluster):
 
     assert run_query(node, "SELECT count(DISTINCT code) FROM db.t") == [(400_000,)]
     assert read_peak_bytes(node) < LIMIT_MIB * MIB
+
+
+def test_failed_query_whose_block_fits_nowhere_frees_its_memory(cluster):
+    cluster.write_table("db.t", {"code": ["b"]})
+    node = cluster.start_node(prefix=FULL_DISK_PREFIX)
+    codes = "string_to_array(repeat('a,', 5000000), ',')"
+
+    with pytest.raises(psycopg.errors.OutOfMemory):
+        run_query(node, f"SELECT count(*) FROM db.t WHERE code = ANY({codes})")
+
+    wait_until(lambda: measure_memory_mib(node) < 200)
+    assert run_query(node, "SELECT count(*) FROM db.t") == [(1,)]
+
+
+def test_string_to_array_checks_its_memory_in_advance(cluster):
+    cluster.write_table("db.t", {"code": ["b"]})
+    node = cluster.start_node(prefix=FULL_DISK_PREFIX)
+
+    with pytest.raises(psycopg.errors.OutOfMemory, match="string_to_array needs"):
+        run_query(
+            node, "SELECT cardinality(string_to_array(repeat(code, 30000000), NULL)) FROM db.t"
+        )
 
 
 def test_many_aggregates_of_many_groups_stay_within_the_memory_limit(cluster):

@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use crate::NodeOptions;
 use crate::memory::allocator::{
     disable_huge_pages, enable_overflow, get_min_pending_bytes, list_blocked_accounts,
-    measure_free_bytes, release_free_memory,
+    measure_free_bytes, measure_overcommitted_queries, release_free_memory, set_overcommit,
 };
 use crate::memory::crash_markers::CrashMarkers;
 use crate::process::read_resident_bytes;
@@ -41,7 +41,7 @@ const MAX_QUERY_PERCENT: u64 = 50;
 const MIN_QUERY_PERCENT: u64 = 2;
 /// The same below [`OVERFLOW_PERCENT`], where a small query may still finish.
 const MIN_EARLY_QUERY_PERCENT: u64 = 6;
-/// The node fails once blocked threads hold this share of the limit, or have been charged the second.
+/// Blocked threads may overcommit once they hold this share of the limit, or have been charged the second.
 const MAX_BLOCKED_PERCENT: u64 = 50;
 const MAX_BLOCKED_CHARGE_PERCENT: u64 = 20;
 /// A small node reclaims earlier, because one attempt can allocate half of this meanwhile.
@@ -141,9 +141,8 @@ impl MemoryGuard {
             let measure_exactly = |it: &QueryAccount| it.get_heap_owner().get_large_bytes();
             let max_query_bytes = self.get_share(MAX_QUERY_PERCENT) + scan.get_cached_bytes();
             self.stop_largest_query(&executor, measure_exactly, max_query_bytes);
-            self.check_blocked_threads(
-                read_resident_bytes()?.saturating_sub(scan.get_cached_bytes()),
-            );
+            let uncached_bytes = read_resident_bytes()?.saturating_sub(scan.get_cached_bytes());
+            set_overcommit(self.do_blocked_threads_starve_node(uncached_bytes));
             // The allocator would free that memory a second later, on a thread that serves others.
             if executor.take_finished_abort() {
                 release_free_memory();
@@ -190,6 +189,7 @@ impl MemoryGuard {
                 demand_bytes = resident_bytes + measure_running_overflow(&executor);
                 let remaining_bytes =
                     demand_bytes.saturating_sub(cached_bytes.saturating_sub(cache_bytes));
+                self.check_overcommitted_queries(min_resident_bytes);
                 let lasting_bytes = remaining_bytes
                     .saturating_sub(ending_bytes.max(measure_ending_queries(&executor)));
                 if lasting_bytes > self.get_share(CRITICAL_PERCENT) {
@@ -216,16 +216,23 @@ impl MemoryGuard {
         }
     }
 
-    /// Panics, which ends the node, if only a restart would leave it enough memory to serve.
-    fn check_blocked_threads(&self, uncached_bytes: u64) {
+    /// Returns whether blocked threads leave the node too little memory to serve.
+    fn do_blocked_threads_starve_node(&self, uncached_bytes: u64) -> bool {
         let accounts = list_blocked_accounts();
         let held_bytes = accounts.iter().map(|it| estimate_query_bytes(it)).sum::<u64>();
         let charged_bytes = accounts.iter().map(|it| it.get_usage().memory_bytes).sum::<u64>();
+        held_bytes.min(uncached_bytes) >= self.get_share(MAX_BLOCKED_PERCENT)
+            || charged_bytes >= self.get_share(MAX_BLOCKED_CHARGE_PERCENT)
+    }
+
+    /// Panics, which ends the node, if overcommitted blocks have taken it over its limit.
+    fn check_overcommitted_queries(&self, min_resident_bytes: u64) {
+        let held_bytes = measure_overcommitted_queries();
         assert!(
-            held_bytes.min(uncached_bytes) < self.get_share(MAX_BLOCKED_PERCENT)
-                && charged_bytes < self.get_share(MAX_BLOCKED_CHARGE_PERCENT),
-            "failed queries hold {} of --memory-limit, and wait for blocks that fit neither in \
-             memory nor in the spill directory",
+            min_resident_bytes <= self.limit_bytes
+                || held_bytes < self.get_share(MAX_BLOCKED_PERCENT),
+            "failed queries keep writing to {} of blocks that fit neither in --memory-limit nor in \
+             the spill directory",
             ByteSize(held_bytes)
         );
     }

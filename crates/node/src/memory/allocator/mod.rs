@@ -15,7 +15,10 @@ use std::alloc::{GlobalAlloc, Layout};
 
 use self::heap::Heap;
 pub(crate) use self::heap::{disable_huge_pages, measure_free_bytes, release_free_memory};
-pub(crate) use self::overflow::{enable_overflow, get_min_pending_bytes, list_blocked_accounts};
+pub(crate) use self::overflow::{
+    enable_overflow, get_min_pending_bytes, list_blocked_accounts, measure_overcommitted_queries,
+    set_overcommit,
+};
 use self::owners::{record_allocation, record_deallocation};
 
 /// The global allocator of a process that runs a node.

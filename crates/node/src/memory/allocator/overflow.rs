@@ -10,8 +10,8 @@ use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicI64, AtomicU64};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::thread::{self, Thread, ThreadId};
 use std::time::{Duration, Instant};
 use std::{io, ptr};
@@ -47,6 +47,10 @@ static OVERFLOW: OnceLock<Overflow> = OnceLock::new();
 static OVERFLOW_BYTES: AtomicU64 = AtomicU64::new(0);
 /// The memory for which each waiting thread has found no room, neither resident nor on disk.
 static PENDING_CLAIMS: Mutex<Vec<(ThreadId, u64)>> = Mutex::new(Vec::new());
+/// See [`set_overcommit`].
+static CAN_OVERCOMMIT: AtomicBool = AtomicBool::new(false);
+/// The stopped queries that have received a block for which there was no room.
+static OVERCOMMITTED_ACCOUNTS: Mutex<Vec<Weak<QueryAccount>>> = Mutex::new(Vec::new());
 
 struct Overflow {
     limit_bytes: u64,
@@ -110,6 +114,25 @@ pub(crate) fn list_blocked_accounts() -> Vec<Arc<QueryAccount>> {
     accounts
 }
 
+/// While `is_allowed`, a blocked thread gets its block from the heap. Only the pages that it writes
+/// become resident, which for a growing buffer are few before its next preemption point.
+pub(crate) fn set_overcommit(is_allowed: bool) {
+    CAN_OVERCOMMIT.store(is_allowed, Relaxed);
+}
+
+fn is_query_overcommitted() -> bool {
+    let account = QueryAccount::get_current().as_ref().map(Arc::downgrade);
+    account
+        .is_some_and(|account| lock(&OVERCOMMITTED_ACCOUNTS).iter().any(|it| it.ptr_eq(&account)))
+}
+
+/// Returns the size of the large blocks of the queries that [`set_overcommit`] has let continue.
+pub(crate) fn measure_overcommitted_queries() -> u64 {
+    let mut accounts = lock(&OVERCOMMITTED_ACCOUNTS);
+    accounts.retain(|it| it.strong_count() > 0);
+    accounts.iter().filter_map(Weak::upgrade).map(|it| it.get_heap_owner().get_large_bytes()).sum()
+}
+
 /// Returns a zeroed block for `layout`, unless that may come from the heap. There it would raise the
 /// resident size by `growth_bytes`.
 #[inline]
@@ -142,7 +165,7 @@ pub(super) unsafe fn free_block(block: *mut u8, layout: Layout) {
 
 impl Overflow {
     /// Without room on disk either, it waits. After [`MAX_WAIT_TIME`] its query fails, but the thread
-    /// and what it holds are lost until there is room.
+    /// and what it holds are lost until [`Self::block_query`] returns.
     fn divert_block(&self, tag: HeapTag, size_bytes: u64, growth_bytes: u64) -> Option<*mut u8> {
         if self.claim_memory(growth_bytes) || self.fits_in_reserve(tag, size_bytes) {
             return None;
@@ -157,6 +180,10 @@ impl Overflow {
         if let Ok(block) = self.map_file(tag, size_bytes) {
             add_demand(-(growth_bytes as i64));
             return Some(block);
+        }
+        if is_query_overcommitted() {
+            add_demand(-(growth_bytes as i64));
+            return None;
         }
         let thread_id = thread::current().id();
         lock(&PENDING_CLAIMS).push((thread_id, growth_bytes));
@@ -179,7 +206,8 @@ impl Overflow {
         false
     }
 
-    /// Stops the current query, and lists it as blocked until there is room in memory or on disk.
+    /// Stops the current query, and lists it as blocked until there is room in memory or on disk, or
+    /// until [`set_overcommit`].
     fn block_query(&self, tag: HeapTag, size_bytes: u64, growth_bytes: u64) -> Option<*mut u8> {
         let account = QueryAccount::get_current()?;
         let message = format!(
@@ -196,6 +224,12 @@ impl Overflow {
                 break None;
             } else if let Ok(block) = self.map_file(tag, size_bytes) {
                 break Some(block);
+            } else if CAN_OVERCOMMIT.load(Relaxed) {
+                if !is_query_overcommitted() {
+                    lock(&OVERCOMMITTED_ACCOUNTS).push(Arc::downgrade(&entry.1));
+                }
+                self.guard.unpark();
+                break None;
             }
         };
         lock(&self.blocked_threads).retain(|(thread_id, _)| *thread_id != entry.0);
