@@ -38,6 +38,9 @@ Latency was not measured on processes, so the first run's p99 of 2.3 s may have 
 
 **Tests.** The simulator's `half_slow_machines_forward_the_light_queries_that_saturate_them`, and `test_saturated_slower_node_forwards_dashboards_to_its_peers`, which counts forwarded queries on processes.
 
-**Still open on processes.** That test passed on a busy machine and fails on an idler one, so it is now expected to fail, unchanged. With its table of 10 rows, nothing was forwarded in 10 s at 16 or 48 clients.
-With 300,000 rows, 1 and 16 queries were (debug build, one run each). The likely cause, by reading: `pool/slowdown.rs` divides the compute threads' busy time by the CPU time of the whole process, which planning dominates.
-The simulator is given the true slowdown, so it cannot show this. No fix was tried.
+**On processes** that test at first passed only on a busy machine. `pool/slowdown.rs` divided the compute threads' busy time by the CPU time of the whole process. On a node that was stopped half of the time,
+samples of 60 to 73 ms had 77 to 183 ms of that, because the threads that serve clients ran on other cores. The simulator is given the true slowdown, so it cannot show this.
+
+A second measurement now uses each slice's own CPU time, and credits other threads only by the compute threads' share of the cores. In 6 s the throttled node forwarded 97 queries instead of 4, and an unthrottled one none (debug build, busy machine, one run each).
+It decides only forwarding. For exclusions or placement it would be too sensitive to other programs. It costs one reading of a thread's clock for each slice.
+Capping the process's CPU time in each short interval was rejected, because that clock lags by a tick of 4 ms for each running thread.

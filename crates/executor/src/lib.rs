@@ -42,6 +42,7 @@ use shoal_sql::{convert_error, create_session_config, create_task_context};
 
 use crate::attempt::fragments::FragmentDecoder;
 use crate::pool::ComputePool;
+pub use crate::pool::slowdown::Slowdown;
 use crate::pool::stepped_functions::wrap_scalar_functions;
 pub use crate::pool::thread_priority::lower_thread_priority;
 pub use crate::result_index::{EncodedGraph, IndexPeers, ResultIndex};
@@ -268,9 +269,8 @@ impl Executor {
         limits
     }
 
-    /// Returns the time that the compute threads held work, divided by the CPU time that they got,
-    /// once they have worked long enough since the last sample.
-    pub fn sample_slowdown(&self) -> Option<f32> {
+    /// Returns the slowdown of the compute threads, once they have worked long enough since the last sample.
+    pub fn sample_slowdown(&self) -> Option<Slowdown> {
         self.pool.sample_slowdown()
     }
 

@@ -80,6 +80,8 @@ pub enum Event {
     AttemptFinished(AttemptId, Result<FinishedAttempt, AttemptError>),
     /// The compute threads held work for this multiple of the CPU time that they got.
     SlowdownMeasured(f32),
+    /// The same, without the CPU time that the node's other threads got on spare cores.
+    ThreadSlowdownMeasured(f32),
     /// The node has measured how quickly its table cache replaces its contents.
     CacheTurnoverMeasured {
         /// Whether an entry stays for minutes at most, unless it is in constant use.

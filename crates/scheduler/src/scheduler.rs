@@ -482,6 +482,9 @@ impl Scheduler {
                 self.worker.handle_attempt_finished(context, attempt_id, result);
             }
             Event::SlowdownMeasured(slowdown) => self.prober.handle_slowdown(context, slowdown),
+            Event::ThreadSlowdownMeasured(slowdown) => {
+                context.loads.local_speed.thread_slowdowns.push(slowdown)
+            }
             Event::CacheTurnoverMeasured { is_fast } => {
                 self.warmer.handle_cache_turnover(context, is_fast)
             }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::window::{SlidingWindow, find_median};
+
 /// The time of a smaller batch is mostly fixed costs.
 const MIN_SAMPLE_TIME: Duration = Duration::from_millis(2);
 /// A sample is limited to this factor in either direction, because an estimate may be far off.
@@ -12,6 +14,8 @@ const SAMPLE_WEIGHT: f32 = 0.01;
 const CONTENTION_MEMORY: Duration = Duration::from_millis(500);
 /// That measure includes this much uncontended time, so it returns to 1 on a node without batches.
 const PRIOR_SECONDS: f32 = 0.02;
+/// With the median of this many samples, one pause changes nothing.
+const THREAD_SAMPLE_COUNT: usize = 5;
 /// A smaller slowdown may be noise, and is not worth moving tasks for.
 pub(crate) const MIN_SLOWDOWN: f32 = 1.2;
 
@@ -22,6 +26,9 @@ pub(crate) struct SpeedMeter {
     /// The measurement of [`Resource::Cpu`](crate::health::Resource::Cpu). It shows a shared or
     /// throttled processor within a few samples, and needs no estimate.
     pub(crate) cpu_slowdown: f32,
+    /// Samples of the same that planning and clients' requests cannot hide. Any other program that takes
+    /// a core for a moment raises them, so they move no tasks.
+    pub(crate) thread_slowdowns: SlidingWindow<f32, THREAD_SAMPLE_COUNT>,
     /// Decaying sums, for each thread, of the time for which batches were due to run, and did run.
     /// They differ by the work that has no lease, such as an incremental query's.
     due_seconds: f32,
@@ -55,8 +62,14 @@ impl SpeedMeter {
         self.compute_processor_slowdown() * contention.max(1.0)
     }
 
+    /// Returns whether the node is slow for another reason than a burst of work.
+    pub(crate) fn has_slow_processor(&self) -> bool {
+        let thread_slowdown = find_median(self.thread_slowdowns.iter()).unwrap_or(1.0);
+        self.compute_processor_slowdown().max(thread_slowdown) > MIN_SLOWDOWN
+    }
+
     /// Returns the part of the slowdown that a burst of work does not cause.
-    pub(crate) fn compute_processor_slowdown(&self) -> f32 {
+    fn compute_processor_slowdown(&self) -> f32 {
         let cpu_slowdown = if self.cpu_slowdown > MIN_SLOWDOWN { self.cpu_slowdown } else { 0.0 };
         self.log_slowdown.exp().max(cpu_slowdown)
     }

@@ -104,11 +104,6 @@ def test_burst_whose_last_stage_proves_heavy_is_refused(binary_directory, tmp_pa
         assert 429 in [submit_panel(count) for count in range(10**12, 10**12 + 4)]
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=AssertionError,
-    reason="the CPU time of planning hides the slowdown, unless other processes add to that",
-)
 def test_saturated_slower_node_forwards_dashboards_to_its_peers(binary_directory, tmp_path):
     is_done = threading.Event()
 

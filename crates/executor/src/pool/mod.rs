@@ -36,7 +36,7 @@ use tokio::runtime;
 use tokio::sync::oneshot;
 
 use crate::pool::run_queue::{Job, NEW_QUERY_TIME, QueryShare, RunQueue};
-use crate::pool::slowdown::SlowdownMeter;
+use crate::pool::slowdown::{Slowdown, SlowdownMeter, read_thread_cpu_time};
 use crate::pool::thread_priority::lower_thread_priority;
 
 const TIME_SLICE: Duration = Duration::from_micros(500);
@@ -168,7 +168,7 @@ impl ComputePool {
     }
 
     /// See [`SlowdownMeter::take_sample`]. The control thread calls it, so it never waits.
-    pub(crate) fn sample_slowdown(&self) -> Option<f32> {
+    pub(crate) fn sample_slowdown(&self) -> Option<Slowdown> {
         let mut state = self.shared.state.try_lock()?;
         self.shared.measure_occupancy(&mut state, Instant::now());
         state.meter.take_sample()
@@ -281,7 +281,7 @@ impl State {
             running: Vec::new(),
             idle_threads: Vec::new(),
             unstarted_threads: Vec::new(),
-            meter: SlowdownMeter::new(),
+            meter: SlowdownMeter::new(slot_count),
             is_monitor_polling: false,
             is_closed: false,
         }
@@ -344,7 +344,8 @@ impl Shared {
         while !state.is_closed {
             self.dispatch(&mut state);
             if let Some((thread, grants)) = state.unstarted_threads.pop() {
-                let worker = Worker { shared: Arc::clone(&self), thread, grants, slice: None };
+                let (shared, cpu_time) = (Arc::clone(&self), Duration::ZERO);
+                let worker = Worker { shared, thread, grants, slice: None, cpu_time };
                 MutexGuard::unlocked(&mut state, || worker.start(runtime.clone()));
                 continue;
             }
@@ -364,6 +365,8 @@ struct Worker {
     thread: Arc<ThreadHandle>,
     grants: Receiver<Option<Grant>>,
     slice: Option<(Arc<Job>, Instant)>,
+    /// The thread's CPU time at the end of its last slice.
+    cpu_time: Duration,
 }
 
 impl Worker {
@@ -416,12 +419,15 @@ impl Worker {
 
     /// Gives up the slot after calling `enqueue`. Returns false if the pool is closed.
     fn end_slice(&mut self, enqueue: impl FnOnce(&mut State, Arc<ThreadHandle>, Arc<Job>)) -> bool {
+        let earlier_cpu_time = std::mem::replace(&mut self.cpu_time, read_thread_cpu_time());
         let mut state = self.shared.state.lock();
         let Some((job, started_at)) = self.slice.take_if(|_| !state.is_closed) else {
             return false;
         };
         state.running.retain(|slice| !Arc::ptr_eq(&slice.thread, &self.thread));
-        state.queue.charge_time(&job, started_at.elapsed());
+        let elapsed = started_at.elapsed();
+        state.queue.charge_time(&job, elapsed);
+        state.meter.record_slice(elapsed, self.cpu_time - earlier_cpu_time);
         enqueue(&mut state, Arc::clone(&self.thread), job);
         self.shared.dispatch(&mut state);
         true

@@ -436,7 +436,9 @@ impl ControlLoop {
         }
         self.scheduler.handle_event(Instant::now(), event);
         if let Some(slowdown) = self.executor.sample_slowdown() {
-            self.scheduler.handle_event(Instant::now(), Event::SlowdownMeasured(slowdown));
+            self.scheduler.handle_event(Instant::now(), Event::SlowdownMeasured(slowdown.process));
+            self.scheduler
+                .handle_event(Instant::now(), Event::ThreadSlowdownMeasured(slowdown.threads));
         }
         self.perform_actions();
 

@@ -6,7 +6,6 @@ use super::probation::SATURATED_BUSY_SHARE;
 use crate::Peer;
 use crate::context::Context;
 use crate::peers::find_highest;
-use crate::speed::MIN_SLOWDOWN;
 
 const CLASS: WorkloadClass = WorkloadClass::Dashboard;
 
@@ -17,9 +16,7 @@ const CLASS: WorkloadClass = WorkloadClass::Dashboard;
 pub(super) fn find_driver_in_group(context: &Context, key: u64) -> Option<NodeId> {
     let Context { peers, loads, now, .. } = context;
     let utilization = loads.get_local_utilization();
-    if utilization < SATURATED_BUSY_SHARE
-        || loads.local_speed.compute_processor_slowdown() <= MIN_SLOWDOWN
-    {
+    if utilization < SATURATED_BUSY_SHARE || !loads.local_speed.has_slow_processor() {
         return None;
     }
     let group = peers.get_eligible(peers.get_local_group(CLASS));
