@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -128,6 +129,26 @@ def test_follower_keeps_its_statement_timeout(cluster):
     with ThreadPoolExecutor() as pool:
         errors = [pool.submit(run_query, node, sql) for _ in range(4)]
         assert all(isinstance(it.exception(), psycopg.errors.QueryCanceled) for it in errors)
+
+
+def test_followers_run_side_by_side_once_one_of_them_has_failed(cluster):
+    node = cluster.start_node()
+    sql = "SELECT max(a.x # b.x) FROM db.numbers a, db.numbers b"
+
+    def submit_with_timeout() -> str:
+        return submit_query(node, sql, settings={"statement_timeout": "14s"})
+
+    leader_id, failing_id = submit_with_timeout(), submit_with_timeout()
+    half_time = time.monotonic() + 7
+    cancel_query(node, leader_id)
+    wait_until(lambda: count_attempts(node, failing_id) and time.monotonic() > half_time)
+    follower_ids = [submit_with_timeout() for _ in range(3)]
+
+    def count_running_followers() -> int:
+        started_ids = [it for it in follower_ids if count_attempts(node, it)]
+        return sum(get_state(node, it) == "running" for it in reversed(started_ids))
+
+    wait_until(lambda: count_running_followers() == 2)
 
 
 def test_large_results_and_errors_reach_every_client(cluster):

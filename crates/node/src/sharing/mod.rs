@@ -3,7 +3,8 @@
 //! Each query pins its tables, passes its grants and is bound. Of those that then have one key, the
 //! *leader* is planned, admitted and run as usual. A *follower* is accepted with its own ID and a copy
 //! of the leader's graph, and its driver commits the leader's outcome instead of running that graph.
-//! If the leader ends without an outcome that holds for others, one follower runs in its place.
+//! If the leader ends without an outcome that holds for others, one follower runs in its place. Each
+//! follower that fails too is replaced by two, so the time in which all fail is logarithmic.
 //!
 //! No answer depends on who leads: a failure here only makes several queries run.
 
@@ -14,6 +15,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
+use itertools::Either;
 use metrics::counter;
 use parking_lot::Mutex;
 use quick_cache::Weighter;
@@ -23,7 +25,7 @@ use shoal_core::{Error, NodeId, QueryGraph, Tasks};
 use shoal_ledger::{Manifest, Outcome, QueryHeader};
 use shoal_scheduler::{Event, Progress};
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard, watch};
+use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard, Semaphore, watch};
 
 pub(crate) use self::key::derive_sharing_key;
 use self::peers::RemoteState;
@@ -65,17 +67,25 @@ impl Weighter<u128, (Arc<Entry>, u64)> for EntryWeighter {
 }
 
 /// The queries of one key at this node.
-#[derive(Default)]
 pub(crate) struct Entry {
     /// Held by a leader until it is admitted or refused. Followers bypass admission, so they wait for that.
     admission: Arc<AsyncMutex<()>>,
     /// Held by the query that runs, or that waits for another node.
     execution: Arc<AsyncMutex<()>>,
+    /// Lets followers run beside the holder of `execution`. It has a permit for each that has failed.
+    extra_runs: Semaphore,
     /// Set once a leader is admitted.
     graph: OnceLock<QueryGraph>,
     /// Set once a leader is planned, if its graph only returns constant rows.
     constant_graph: OnceLock<QueryGraph>,
     state: watch::Sender<State>,
+}
+
+impl Default for Entry {
+    fn default() -> Self {
+        let (admission, execution, graph, constant_graph, state) = Default::default();
+        Self { admission, execution, extra_runs: Semaphore::new(0), graph, constant_graph, state }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -176,21 +186,23 @@ impl QuerySharing {
 
     async fn follow_leader(self: Arc<Self>, follower: Follower) {
         let Follower { query_id, key, graph, mut own_outcome } = follower;
+        let entry = self.open_entry(key);
+        // After a takeover, no query of this node may have planned it.
+        entry.graph.get_or_init(|| Arc::unwrap_or_clone(graph));
         let wait_for_turn = async {
-            let entry = self.open_entry(key);
-            // After a takeover, no query of this node may have planned it.
-            entry.graph.get_or_init(|| Arc::unwrap_or_clone(graph));
+            let entry = Arc::clone(&entry);
             let _guard = Arc::clone(&entry.execution).lock_owned().await;
             let execution = Execution { sharing: Arc::clone(&self), key, entry, _guard };
             let mut leader = None;
             while execution.is_running_elsewhere(&mut leader).await {}
             execution
         };
-        let execution = tokio::select! {
-            execution = wait_for_turn => execution,
+        let _turn = tokio::select! {
+            execution = wait_for_turn => Either::Left(execution),
+            permit = entry.extra_runs.acquire() => Either::Right(permit),
             _ = &mut own_outcome => return,
         };
-        let state = execution.entry.state.borrow().clone();
+        let state = entry.state.borrow().clone();
         if let State::Finished(manifest) = state {
             counter!("shoal_queries_shared_total").increment(1);
             let outcome = Some(manifest.outcome.clone());
@@ -198,7 +210,41 @@ impl QuerySharing {
         }
         self.control.send_event(Event::SharedOutcome(query_id, None));
         if let Ok(Ok(manifest)) = own_outcome.await {
-            execution.publish_outcome(manifest);
+            let has_failed = matches!(manifest.outcome, Outcome::Failed(_));
+            self.publish_outcome(key, &entry, manifest);
+            entry.extra_runs.add_permits(has_failed.into());
+        }
+    }
+
+    fn publish_outcome(&self, key: u128, entry: &Arc<Entry>, manifest: Arc<Manifest>) {
+        let (state, size_bytes) = match &manifest.outcome {
+            Outcome::Succeeded(result) if !result.files.is_empty() => (State::TooLarge, None),
+            Outcome::Succeeded(result) => {
+                let QueryHeader { sql, parameters, .. } = &manifest.header;
+                let text_bytes: usize = parameters.iter().chain([sql]).map(String::len).sum();
+                let result_bytes = (result.inline.len() + text_bytes) as u64;
+                let size_bytes =
+                    entry.graph.get().map(|it| estimate_graph_bytes(it) + result_bytes);
+                (State::Finished(manifest), size_bytes)
+            }
+            // Classes 21 and 22 are errors of the rows, which any run would meet.
+            Outcome::Failed(error) if matches!(&error.kind.get_sqlstate()[..2], "21" | "22") => {
+                (State::Finished(manifest), None)
+            }
+            Outcome::Failed(_) | Outcome::Cancelled(_) => return,
+        };
+        let retained = match state {
+            State::TooLarge => {
+                let state = watch::Sender::new(State::TooLarge);
+                Some((Arc::new(Entry { state, ..Entry::default() }), 0))
+            }
+            _ => size_bytes.map(|size_bytes| (Arc::clone(entry), size_bytes)),
+        };
+        entry.state.send_replace(state);
+        let mut entries = self.entries.lock();
+        entries.unfinished.remove(&key);
+        if let Some(retained) = retained {
+            entries.finished.insert(key, retained);
         }
     }
 
@@ -340,36 +386,7 @@ impl Execution {
     }
 
     fn publish_outcome(&self, manifest: Arc<Manifest>) {
-        let Self { sharing, key, entry, .. } = self;
-        let (state, size_bytes) = match &manifest.outcome {
-            Outcome::Succeeded(result) if !result.files.is_empty() => (State::TooLarge, None),
-            Outcome::Succeeded(result) => {
-                let QueryHeader { sql, parameters, .. } = &manifest.header;
-                let text_bytes: usize = parameters.iter().chain([sql]).map(String::len).sum();
-                let result_bytes = (result.inline.len() + text_bytes) as u64;
-                let size_bytes =
-                    entry.graph.get().map(|it| estimate_graph_bytes(it) + result_bytes);
-                (State::Finished(manifest), size_bytes)
-            }
-            // Classes 21 and 22 are errors of the rows, which any run would meet.
-            Outcome::Failed(error) if matches!(&error.kind.get_sqlstate()[..2], "21" | "22") => {
-                (State::Finished(manifest), None)
-            }
-            Outcome::Failed(_) | Outcome::Cancelled(_) => return,
-        };
-        let retained = match state {
-            State::TooLarge => {
-                let state = watch::Sender::new(State::TooLarge);
-                Some((Arc::new(Entry { state, ..Entry::default() }), 0))
-            }
-            _ => size_bytes.map(|size_bytes| (Arc::clone(entry), size_bytes)),
-        };
-        entry.state.send_replace(state);
-        let mut entries = sharing.entries.lock();
-        entries.unfinished.remove(key);
-        if let Some(retained) = retained {
-            entries.finished.insert(*key, retained);
-        }
+        self.sharing.publish_outcome(self.key, &self.entry, manifest);
     }
 }
 
