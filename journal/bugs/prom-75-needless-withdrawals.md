@@ -9,3 +9,6 @@
 | Four of five nodes withdrew for one throttled table | A node waited 2 s for probes that fail after 3 s, so only healthy peers voted | It waits 4 s | `test_table_that_is_throttled_at_most_nodes_withdraws_none` |
 
 **Cost.** A paused peer delays a withdrawal by 2 s more. Sweeps still read each accept record that cannot be deleted.
+
+**Some slow writes.** When a store delayed 30% of all writes, one slow test write withdrew a node (a lead of a tester, which is a model). Eight concurrent ones must now all be slow, which takes no longer.
+It costs 14 more requests for each check, which follows only a slow write. `test_node_with_some_slow_writes_does_not_withdraw` in `python/tests/ledger/test_degraded_ledger.py` failed before.

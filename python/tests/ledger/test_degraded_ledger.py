@@ -165,6 +165,26 @@ def test_slow_writes_of_the_whole_store_withdraw_no_node(binary_directory, store
         assert "takes no work" not in (store.root / LOG_NAME).read_text()
 
 
+def test_node_with_some_slow_writes_does_not_withdraw(start_pair, store):
+    is_slow, has_tested_writes, test_indexes = threading.Event(), threading.Event(), {}
+
+    def delay_writes(request):
+        if is_slow.is_set() and request.command == "PUT":
+            # Of the writes that test the node's access, the first and every third is slow.
+            is_test = "/challenges/" in request.path
+            if not is_test or test_indexes.setdefault(request.path, len(test_indexes)) % 3 == 0:
+                time.sleep(2)
+                if is_test:
+                    has_tested_writes.set()
+
+    _, faulty = start_pair(delay_writes, arguments=[])
+    is_slow.set()
+
+    assert run_query(faulty, "SELECT 1") == [(1,)]
+    wait_until(has_tested_writes.is_set)
+    assert "much slower than those of its peers" not in (store.root / LOG_NAME).read_text()
+
+
 @pytest.mark.parametrize("is_withdrawn", [False, True], ids=["idle", "withdrawn"])
 def test_refused_node_serves_temporary_tables_uploads_and_long_statements(start_pair, is_withdrawn):
     is_refused = threading.Event()

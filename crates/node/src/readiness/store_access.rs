@@ -23,6 +23,9 @@ use crate::forwarding::queries::Forwarder;
 use crate::ledger_store::SLOW_WRITE_LATENCY;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A node withdraws only if this many test writes are all slow. A store that delays 30% of all nodes'
+/// writes delays them all once in 15,000 checks.
+const SLOW_TEST_WRITE_COUNT: usize = 8;
 
 pub(crate) struct StoreAccessChecker {
     storage: Storage,
@@ -124,7 +127,7 @@ impl StoreAccessChecker {
         loop {
             self.slow_write.notified().await;
             let is_withdrawn = self.state.lock().fault.is_some();
-            if !is_withdrawn && self.are_only_local_writes_slow().await {
+            if !is_withdrawn && self.are_only_local_writes_slow(SLOW_TEST_WRITE_COUNT).await {
                 let message = "writes to the ledger are much slower than those of its peers";
                 let (error, mut state) =
                     (Error::new(ErrorKind::Unavailable, message), self.state.lock());
@@ -136,18 +139,25 @@ impl StoreAccessChecker {
         }
     }
 
-    /// Returns whether a test write is slow, while a read and the test writes of most peers are fast.
-    async fn are_only_local_writes_slow(&self) -> bool {
-        let (nonce, ledger) = (rand::random(), Arc::clone(&self.ledger));
-        let (written, is_written) = tokio::sync::oneshot::channel();
-        tokio::spawn(async move {
-            _ = written.send(ledger.write_challenge(nonce).await);
-            ledger.delete_challenge(nonce).await
-        });
-        if timeout(SLOW_WRITE_LATENCY, is_written).await.is_ok() || self.ledger.is_store_full() {
+    /// Returns whether each of `write_count` test writes is slow, while a read and the test writes of
+    /// most peers are fast.
+    async fn are_only_local_writes_slow(&self, write_count: usize) -> bool {
+        let written = Arc::new(Notify::new());
+        for _ in 0..write_count {
+            let (nonce, ledger) = (rand::random(), Arc::clone(&self.ledger));
+            let written = Arc::clone(&written);
+            tokio::spawn(async move {
+                _ = ledger.write_challenge(nonce).await;
+                written.notify_one();
+                ledger.delete_challenge(nonce).await
+            });
+        }
+        if timeout(SLOW_WRITE_LATENCY, written.notified()).await.is_ok()
+            || self.ledger.is_store_full()
+        {
             return false;
         }
-        let started_at = Instant::now();
+        let (nonce, started_at) = (rand::random(), Instant::now());
         let (read, peer_writes) =
             tokio::join!(self.ledger.has_challenge(nonce), self.forwarder.probe_ledger_at_peers());
         // A peer's probe has four requests.
@@ -200,7 +210,7 @@ impl StoreAccessChecker {
                     self.find_local_error(read).await.is_none()
                 }
                 Some(AccessFault::RefusedLedgerWrite) => self.probe_ledger_write().await.is_ok(),
-                Some(AccessFault::SlowLedgerWrite) => !self.are_only_local_writes_slow().await,
+                Some(AccessFault::SlowLedgerWrite) => !self.are_only_local_writes_slow(1).await,
             };
             if has_recovered {
                 tracing::info!("this node has the same access to the store as its peers again");
