@@ -12,10 +12,11 @@
 Java 17 confirmed the fallback for 6,480 pairs of a listed language and an unlisted region. The one exception, `pt-FR`, is now listed. The classes were compared with Trino's own Joni library.
 That library fails on `[0-2-\s]`, where the hyphen stays a member here. A language that the table lacks, such as Hebrew, is still refused.
 
-**Open.** A frame of months holds its whole partition, so one of millions of rows can fail with `53200`, where the release streamed it with wrong frames at month ends.
-The kernel now needs less memory for each row: its description is a dictionary, and its results become arrays in chunks. The 8 million rows of the report now fit a node of 2 GiB, but that moves the limit and does not remove it.
-DataFusion's streaming operator discards the rows before a frame's start, so it cannot move that start back. Streaming needs a wider frame inside which the kernel searches; this was not attempted.
+**Memory.** A frame of months held its whole partition, so one of millions of rows failed with `53200`. DataFusion's streaming operator discards the rows before a frame's start, so it cannot move that start back.
+A partition that is refused memory now goes to disk. One pass finds each chunk's extreme keys and bounds, and the kernel runs on a few chunks with those that their frames reach (`window/range_frames.rs`).
+That needs no rule for how far a bound may move back, and also serves days in a time zone in PostgreSQL's dialect. It evaluates each row up to twice, and a partition that fits pays nothing.
+A frame that is unbounded at one end still holds its partition.
 
-**Tests.** `python/tests/sql/test_trino_frames.py`, which has the expected failure, and the locales and hyphens of `test_trino_rules.py`.
+**Tests.** `python/tests/sql/test_trino_frames.py`, `python/tests/memory/test_range_frames.py`, and the locales and hyphens of `test_trino_rules.py`.
 
 **Cost.** `IGNORE NULLS` takes 8 bytes for each value. Each queue of the pool holds one frame's partial states. A limit that may move back takes a binary search for each row. None of these was timed.

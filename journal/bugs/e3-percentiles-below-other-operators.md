@@ -14,4 +14,9 @@
 **Tests.** `test_percentile_spills_below_other_operators` in `python/tests/memory/test_aggregate_spilling.py`. The last two causes show only at the tester's size, so no test fails without their fixes.
 `test_long_lists_of_partial_states_keep_their_pairs` checks the division.
 
-**Open.** A tester (a model) got `53200` at 64 and 100 MiB for a percentile of text beside `count(DISTINCT …)`, with one frequent group among 1.2 million rows. Each aggregate alone passes. No fix was tried.
+**Beside `count(DISTINCT …)`**, a tester (a model) still got `53200` for a percentile of text with one frequent group. There were two causes.
+
+- For a large input, the planner joins an aggregate of the distinct values with one of the rest, so the join lay between the list and its percentile. The percentile is now computed below the join.
+- For an input that is estimated as small, the set of one group could not spill, even without a percentile. The run after a refusal now makes each value a group.
+
+Every retried batch with such a function takes that slower path, as with percentiles. The last three tests of `test_aggregate_spilling.py` failed before.

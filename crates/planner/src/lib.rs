@@ -57,8 +57,8 @@ pub use scan_size::check_scan_size;
 pub use skew::{HotKeyCounters, Percentile, SelectPercentiles};
 pub use split::{
     JoinedInput, JoinedTable, OrderStatistic, PercentileReaders, ScanFilter, WindowReach,
-    get_builtin, list_columns, list_joined_inputs, separate_joined_tables, trace_leaf_column,
-    trace_scan_column,
+    create_aggregate, create_single_phase, get_builtin, list_columns, list_joined_inputs,
+    separate_joined_tables, trace_leaf_column, trace_scan_column,
 };
 pub use stages::StagedPlan;
 pub use time_bounds::{TimeBound, replace_time_bounds};

@@ -131,3 +131,35 @@ def test_long_lists_of_partial_states_keep_their_pairs(binary_directory, tmp_pat
         cluster.write_table("db.t", {"id": np.arange(400_000)}, file_count=2)
 
         assert run_query(cluster.start_node(), sql) == [(800_000, 0, 400_000, 200_000)]
+
+
+@pytest.mark.parametrize("group_by", ["", "GROUP BY id / 1000000"])
+@pytest.mark.parametrize("other_value", [MEDIAN, "max(id) / 2"])
+def test_distinct_values_of_a_group_larger_than_memory_spill(cluster, other_value, group_by):
+    sql = f"SELECT count(DISTINCT {TEXT}), {other_value} FROM db.t {group_by}"
+
+    assert run_query(cluster.start_node(), sql) == [(ROW_COUNT, 49_999)]
+
+
+def test_spilled_distinct_values_stay_with_their_groups(cluster):
+    sql = f"""SELECT nullif(least(id / 2, 3000), 7) AS k, sum(DISTINCT nullif(id / 4, 0)), {MEDIAN},
+        count(DISTINCT {TEXT}) FILTER (WHERE id > 2), count(*) FROM db.t GROUP BY k"""
+    expected = {
+        (None if key == 7 else key, key // 2 or None, 2 * key, min(key, 2), 2)
+        for key in range(3000)
+    }
+    expected.add((3000, sum(range(1500, 25_000)), 52_999, 94_000, 94_000))
+
+    assert set(run_query(cluster.start_node(), sql)) == expected
+
+
+def test_percentile_spills_beside_a_separate_distinct_aggregate(cluster):
+    # The table is large enough for its distinct values to be partitioned by themselves.
+    cluster.write_table("db.large", {"id": np.arange(ROW_COUNT), "code": ["x"] * ROW_COUNT}, 6)
+    median = "(percentile_disc(0.5) WITHIN GROUP (ORDER BY lpad(id::text, 80)))::int"
+    sql = f"""SELECT least(id, 2), count(DISTINCT id / 2), {median}, count(code), mode() WITHIN
+        GROUP (ORDER BY code) FROM db.large GROUP BY 1 HAVING {median} > 0"""
+    node = cluster.start_node()
+
+    assert "HashJoinExec" in str(run_query(node, f"EXPLAIN {sql}"))
+    assert sorted(run_query(node, sql)) == [(1, 1, 1, 6, "x"), (2, 49_999, 50_000, 599_988, "x")]

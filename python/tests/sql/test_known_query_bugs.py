@@ -33,9 +33,6 @@ def test_volatile_key_below_a_right_join_is_not_quadratic(nodes):
     [
         "SELECT length(string_agg(text, '')) > 0 FROM texts",
         "SELECT cardinality(histogram(text)) > 0 FROM texts",
-        """SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY text) > ''
-            AND count(DISTINCT text) > 0
-        FROM texts GROUP BY length(text)""",
     ],
 )
 def test_operator_spills_beyond_the_memory_of_its_query(nodes, sql):

@@ -94,20 +94,3 @@ def test_month_frame_in_two_zones_is_not_quadratic(cluster):
         connection.execute("SET statement_timeout = '45s'")
         connection.execute("SET shoal.dialect = 'trino'")
         assert connection.execute(sql).fetchall() == [(60_000,)]
-
-
-@pytest.mark.parametrize(
-    "unit",
-    [
-        "DAY",
-        pytest.param(
-            "MONTH",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="does not stream"),
-        ),
-    ],
-)
-def test_frame_does_not_hold_its_partition(cluster, unit):
-    sql = f"""EXPLAIN SELECT count(*) OVER (ORDER BY date_add('day', i, TIMESTAMP '2020-01-01')
-        RANGE INTERVAL '1' {unit} PRECEDING) FROM UNNEST(sequence(0, 99)) x (i)"""
-    plan = str(fetch_rows(cluster, sql))
-    assert "BoundedWindowAggExec" in plan

@@ -32,7 +32,9 @@ use crate::operators::join::SpillingJoin;
 use crate::operators::keyless_join::KeylessJoin;
 use crate::operators::pacing::{BatchSizes, remove_pacing};
 use crate::operators::shared_join::SharedBuilds;
-use crate::operators::sorted_percentiles::{SortedCells, SortedPercentiles, find_percentiles};
+use crate::operators::sorted_percentiles::{
+    SortedCells, SortedPercentiles, find_distinct_aggregate, find_percentiles,
+};
 use crate::operators::vector_steps::VectorSteps;
 use crate::window::PartitionedWindow;
 use crate::window::feed::WindowFeed;
@@ -180,6 +182,9 @@ fn copy_plan(
         if let Some(readers) = find_percentiles(plan) {
             let input = copy_plan(readers.plan.children()[0], scope, None, leaves)?;
             return SortedPercentiles::create_plan(&readers, input);
+        } else if let Some(aggregate) = find_distinct_aggregate(plan) {
+            let input = copy_plan(aggregate.input(), scope, None, leaves)?;
+            return SortedPercentiles::replace_aggregate(aggregate, &[], input);
         } else if let Some((operator, input)) = SortedCells::from_plan(plan) {
             let input = copy_plan(input, scope, None, leaves)?;
             return Ok(OperatorExec::create_plan(operator, vec![input], plan.schema()));

@@ -5,14 +5,15 @@ pub(crate) mod view_buffers;
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, GenericByteViewArray, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, GenericByteViewArray, RecordBatch, RecordBatchOptions};
 use arrow::buffer::Buffer;
 use arrow::compute::concat_batches;
-use arrow::datatypes::ByteViewType;
+use arrow::datatypes::{ByteViewType, Schema};
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryReservation;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 pub(crate) use shoal_planner::measure_batch;
 use shoal_planner::{BatchStream, map_columns};
 
@@ -81,6 +82,33 @@ pub(crate) fn stream_slices(
         Ok(rows.slice(start, step.min(row_count - start)))
     };
     yield_between_batches(stream::iter((0..row_count).step_by(step)).map(slice_rows).boxed())
+}
+
+/// Returns the columns of all `streams`, which have the same number of rows.
+pub(crate) fn zip_rows(streams: Vec<BatchStream>) -> BatchStream {
+    let no_rows = RecordBatch::new_empty(Schema::empty().into());
+    let inputs = streams.into_iter().map(|it| (it, no_rows.clone())).collect_vec();
+    let batches = stream::try_unfold(inputs, |mut inputs| async move {
+        let mut row_count = usize::MAX;
+        for (stream, rest) in &mut inputs {
+            while rest.num_rows() == 0 {
+                let Some(batch) = stream.try_next().await? else { return Ok(None) };
+                *rest = batch;
+            }
+            row_count = row_count.min(rest.num_rows());
+        }
+        let (mut fields, mut columns) = (Vec::new(), Vec::new());
+        for (_, rest) in &mut inputs {
+            fields.extend_from_slice(rest.schema_ref().fields());
+            columns.extend_from_slice(rest.slice(0, row_count).columns());
+            *rest = rest.slice(row_count, rest.num_rows() - row_count);
+        }
+        let options = RecordBatchOptions::new().with_row_count(Some(row_count));
+        let batch =
+            RecordBatch::try_new_with_options(Schema::new(fields).into(), columns, &options)?;
+        Ok(Some((batch, inputs)))
+    });
+    batches.boxed()
 }
 
 /// Returns `batch` with string buffers near the size that [`measure_batch`] counts, for those who

@@ -8,12 +8,13 @@ use std::iter::zip;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::PhysicalExprRef;
+use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::aggregates::{
     AggregateExec, AggregateInputMode, AggregateMode, AggregateOutputMode, GroupClusteringMode,
@@ -67,9 +68,11 @@ fn is_supported(aggregate: &AggregateExec, schema: &SchemaRef) -> bool {
     let has_leading_keys = (group_by.expr().iter().enumerate())
         .all(|(index, (key, _))| key.downcast_ref().map(Column::index) == Some(index));
     // Without keys, DataFusion's operator neither emits a state early nor releases its memory.
-    let can_shrink = |name: &str| match name {
-        "array_agg" => *aggregate.mode() == AggregateMode::Partial,
-        _ => [FIRST_BY_KEY, SUM_BY_KEY].contains(&name),
+    let is_partial = *aggregate.mode() == AggregateMode::Partial;
+    let can_shrink = |function: &AggregateFunctionExpr| match function.fun().name() {
+        "array_agg" => is_partial,
+        "count" => is_partial && counts_distinct_strings(function),
+        name => [FIRST_BY_KEY, SUM_BY_KEY].contains(&name),
     };
     !TestSwitch::NoFusion.is_enabled()
         && *aggregate.group_clustering_mode() == GroupClusteringMode::None
@@ -78,8 +81,19 @@ fn is_supported(aggregate: &AggregateExec, schema: &SchemaRef) -> bool {
         && !keys.iter().any(|key| key.data_type().is_nested())
         && (has_raw_input(aggregate) || has_leading_keys)
         && (dictionary_count < keys.len() && dictionary_count <= MAX_DICTIONARY_COUNT
-            || keys.is_empty() && functions.iter().any(|it| can_shrink(it.fun().name()))
+            || keys.is_empty() && functions.iter().any(|it| can_shrink(it))
             || functions.iter().any(|function| create_list_accumulator(function).is_some()))
+}
+
+/// Returns whether `function` is a `count(DISTINCT)` whose state is a list of strings.
+pub(crate) fn counts_distinct_strings(function: &AggregateFunctionExpr) -> bool {
+    function.fun().name() == "count"
+        && function.is_distinct()
+        && function.expressions().len() == 1
+        && matches!(&function.state_fields().unwrap_or_default()[..], [state] if matches!(
+            state.data_type(),
+            DataType::List(element) if element.data_type().is_string() || element.data_type().is_binary()
+        ))
 }
 
 fn has_raw_input(aggregate: &AggregateExec) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! Most functions need the end of their partition only for a total: its row count, or an aggregate of
 //! all its rows. The partition is written to disk while those are computed. Then it is read back
-//! through a window that holds only a few rows.
+//! through a window that holds only a few rows. A function of a [`RangeFrame`] reads it for itself.
 
 use std::sync::Arc;
 
@@ -26,12 +26,15 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec, cr
 use datafusion::physical_plan::{ExecutionPlan, InputOrderMode};
 use futures::StreamExt;
 use futures::stream::BoxStream;
+use shoal_functions::window::RangeFrame;
 use shoal_planner::{BatchStream, PlanRef, get_builtin, measure_column};
 
+use crate::batches::zip_rows;
 use crate::memory::create_reservation;
 use crate::operators::spilled_rows::{SingleUse, read_partition, spill_rows};
 use crate::shuffle::writer::Partitioner;
 use crate::window::check_repeated_result;
+use crate::window::range_frames::RangeFrameWindow;
 
 /// How the second pass computes one function.
 #[derive(Clone)]
@@ -46,6 +49,8 @@ enum Method {
     CumeDist,
     /// The first pass computes the one result.
     Total { aggregate: Arc<AggregateFunctionExpr>, filter: Option<PhysicalExprRef> },
+    /// By a [`RangeFrameWindow`].
+    Range(RangeFrame),
 }
 
 impl Method {
@@ -67,7 +72,7 @@ impl Method {
             }
             "percent_rank" => Some(Self::PercentRank),
             "cume_dist" => Some(Self::CumeDist),
-            _ => None,
+            _ => RangeFrame::from_call(builtin.fun(), builtin.args()).map(Self::Range),
         }
     }
 
@@ -79,7 +84,7 @@ impl Method {
     ) -> Option<Result<Arc<dyn WindowExpr>>> {
         let (definition, arguments): (WindowFunctionDefinition, _) = match self {
             Self::Unchanged => return Some(Ok(Arc::clone(function))),
-            Self::Total { .. } => return None,
+            Self::Total { .. } | Self::Range(_) => return None,
             Self::Ntile { .. } => (row_number_udwf().into(), vec![]),
             Self::PercentRank => (rank_udwf().into(), vec![]),
             Self::CumeDist => (count_udaf().into(), vec![lit(1_i64)]),
@@ -118,7 +123,7 @@ impl Method {
                 let counts = values.as_primitive::<Int64Type>();
                 Arc::new(counts.unary::<_, Float64Type>(|count| count as f64 / row_count as f64))
             }
-            Self::Unchanged | Self::Total { .. } => Arc::clone(values),
+            Self::Unchanged | Self::Total { .. } | Self::Range(_) => Arc::clone(values),
         }
     }
 }
@@ -169,26 +174,41 @@ impl TwoPassWindow {
             let input = SingleUse::create_leaf(rows, &self.input);
             let window =
                 BoundedWindowAggExec::try_new(substitutes, input, InputOrderMode::Sorted, false)?;
-            rows = window.execute(0, context)?.boxed();
+            rows = window.execute(0, Arc::clone(&context))?.boxed();
         }
-        Ok(rows.map(move |batch| self.complete_batch(&batch?, row_count, &totals)).boxed())
+        let mut streams = Vec::new();
+        for (function, method) in &self.functions {
+            if let Method::Range(frame) = method {
+                let (function, partition) = (Arc::clone(function), Arc::clone(&spilled));
+                let window = RangeFrameWindow { function, partition, schema: self.input.schema() };
+                streams.push(window.evaluate_frames(frame, Arc::clone(&context))?);
+            }
+        }
+        streams.push(rows);
+        Ok(zip_rows(streams).map(move |it| self.complete_batch(&it?, row_count, &totals)).boxed())
     }
 
+    /// `batch` has the results of [`Method::Range`], the input columns, and the substitutes.
     fn complete_batch(
         &self,
         batch: &RecordBatch,
         row_count: u64,
         totals: &[ScalarValue],
     ) -> Result<RecordBatch> {
-        let (input, substitutes) = batch.columns().split_at(self.input.schema().fields().len());
+        let range_count =
+            self.functions.iter().filter(|it| matches!(it.1, Method::Range(_))).count();
+        let (ranges, others) = batch.columns().split_at(range_count);
+        let (input, substitutes) = others.split_at(self.input.schema().fields().len());
         let (mut columns, mut substitutes) = (input.to_vec(), substitutes.iter());
-        let mut totals = totals.iter();
+        let (mut totals, mut ranges) = (totals.iter(), ranges.iter());
         for (_, method) in &self.functions {
             columns.push(if let Method::Total { .. } = method {
                 let total = totals.next().expect("each such function has a total");
                 let size_bytes = measure_column(&total.to_array()?) * batch.num_rows();
                 check_repeated_result(size_bytes)?;
                 total.to_array_of_size(batch.num_rows())?
+            } else if let Method::Range(_) = method {
+                Arc::clone(ranges.next().expect("each such function has a column"))
             } else {
                 let values = substitutes.next().expect("each other function has a substitute");
                 method.convert_values(values, row_count)

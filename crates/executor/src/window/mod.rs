@@ -7,6 +7,7 @@
 pub(crate) mod feed;
 pub(crate) mod framed;
 pub(crate) mod large_partition;
+mod range_frames;
 pub(crate) mod strings;
 
 use std::fmt;
@@ -45,6 +46,20 @@ pub(crate) fn list_repeated_values(functions: &[Arc<dyn WindowExpr>]) -> Vec<Phy
     unbounded.filter_map(|function| get_builtin(function)?.args().first().cloned()).collect()
 }
 
+/// Returns the size of a window's results for `batches`, if each is the widest of its `arguments`.
+fn measure_repeated_values(
+    arguments: &[PhysicalExprRef],
+    batches: &[RecordBatch],
+) -> Result<usize> {
+    let (mut row_bytes, mut row_count) = (0, 0);
+    for batch in batches {
+        let values = evaluate_expressions_to_arrays(arguments, batch)?;
+        row_bytes = row_bytes.max(measure_widest_row(&values));
+        row_count += batch.num_rows();
+    }
+    Ok(row_bytes * row_count)
+}
+
 /// Fails if the query has no room for `size_bytes` of a window's results.
 pub(crate) fn check_repeated_result(size_bytes: usize) -> Result<()> {
     check_allocation("a window, which repeats its result for each row,", size_bytes)
@@ -67,17 +82,6 @@ impl PartitionedWindow {
         let repeated_values = list_repeated_values(window.window_expr());
         let operator = Self { window: Arc::clone(&plan), keys, repeated_values, two_pass };
         Ok(OperatorExec::create_replacement(operator, vec![Arc::clone(window.input())], &plan))
-    }
-
-    /// Returns the size of the results if each is the widest value of its argument.
-    fn measure_repeated_values(&self, batches: &[RecordBatch]) -> Result<usize> {
-        let (mut row_bytes, mut row_count) = (0, 0);
-        for batch in batches {
-            let values = evaluate_expressions_to_arrays(&self.repeated_values, batch)?;
-            row_bytes = row_bytes.max(measure_widest_row(&values));
-            row_count += batch.num_rows();
-        }
-        Ok(row_bytes * row_count)
     }
 
     /// Returns the output for one or more complete partitions, or `None` at the end of the input.
@@ -104,7 +108,7 @@ impl PartitionedWindow {
         if batches.is_empty() {
             return Ok(None);
         }
-        check_repeated_result(self.measure_repeated_values(&batches)?)?;
+        check_repeated_result(measure_repeated_values(&self.repeated_values, &batches)?)?;
         batches.extend(reader.take_complete_partitions());
         let rows = SingleUse::create_leaf(
             stream::iter(batches).map(Ok).boxed(),

@@ -21,6 +21,7 @@ use datafusion::logical_expr::{
     WindowFrameUnits, WindowUDF, WindowUDFImpl, lit,
 };
 use datafusion::physical_expr::PhysicalExprRef;
+use datafusion::physical_expr::expressions::Literal;
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
@@ -69,6 +70,60 @@ pub fn create_call(
         WindowFrame::new_bounds(WindowFrameUnits::Range, current_row(), current_row());
     params.window_frame.regularize_order_bys(&mut params.order_by)?;
     Ok(WindowFunction { fun: create_function().into(), params }.into())
+}
+
+/// The argument that tells the kernel what to evaluate.
+struct Description<'a> {
+    name: &'a str,
+    options: FrameOptions,
+    key_order: SortOptions,
+    ignores_nulls: bool,
+}
+
+impl<'a> Description<'a> {
+    fn parse(value: &'a ScalarValue) -> Result<Self> {
+        let text = value.try_as_str().flatten().unwrap_or_default();
+        let Some([name, keywords @ .., is_ascending, nulls_first, ignores_nulls]) =
+            text.split(',').collect_array::<8>()
+        else {
+            return internal_err!("pg.window cannot evaluate {text:?}");
+        };
+        Ok(Self {
+            name,
+            options: FrameOptions::parse(keywords)?,
+            key_order: SortOptions::new(is_ascending == "false", nulls_first == "true"),
+            ignores_nulls: ignores_nulls == "true",
+        })
+    }
+}
+
+/// The `RANGE` frame of a call whose result depends only on the rows with keys between two bounds.
+#[derive(Clone)]
+pub struct RangeFrame {
+    /// The key, and its value at the start and at the end of a row's frame.
+    pub operands: [PhysicalExprRef; 3],
+    /// The order of the partition's keys.
+    pub key_order: SortOptions,
+    /// See [`FrameOptions::may_move_back`]. If false, the greatest bound of all rows so far applies.
+    pub may_move_back: bool,
+}
+
+impl RangeFrame {
+    /// Returns `None` unless `function` is the kernel, with such a frame in its `arguments`.
+    pub fn from_call(function: &WindowUDF, arguments: &[PhysicalExprRef]) -> Option<Self> {
+        let [_, description, _, key, start, end, ..] = arguments else { return None };
+        let description = description.downcast_ref().map(Literal::value)?;
+        let Description { name, options, key_order, .. } = Description::parse(description).ok()?;
+        let select_bound = |index: usize, bound| match options.bounds[index] {
+            BoundKind::CurrentRow => Some(key),
+            kind => kind.has_offset().then_some(bound),
+        };
+        let operands = [key, select_bound(0, start)?, select_bound(1, end)?].map(Arc::clone);
+        let is_supported = function.name() == GeneralWindow.name()
+            && options.has_range_offset()
+            && !matches!(name, "lag" | "lead" | "ntile");
+        is_supported.then_some(Self { operands, key_order, may_move_back: options.may_move_back })
+    }
 }
 
 /// Returns `count`, which is an argument of `function`.
@@ -130,22 +185,12 @@ impl PartitionEvaluator for Evaluator {
             return Ok(Arc::clone(type_marker));
         }
         let description = ScalarValue::try_from_array(description, 0)?;
-        let description = description.try_as_str().flatten().unwrap_or_default();
-        let Some([name, keywords @ .., is_ascending, nulls_first, ignores_nulls]) =
-            description.split(',').collect_array::<8>()
-        else {
-            return internal_err!("pg.window cannot evaluate {description:?}");
-        };
+        let Description { name, options, key_order, ignores_nulls } =
+            Description::parse(&description)?;
         let arguments = &arguments[..self.exprs.len()];
-        let partition = Partition {
-            options: FrameOptions::parse(keywords)?,
-            peers,
-            key,
-            key_order: SortOptions::new(is_ascending == "false", nulls_first == "true"),
-            bounds: [start, end],
-        };
+        let partition = Partition { options, peers, key, key_order, bounds: [start, end] };
         let frames = partition.list_frames()?;
-        let nulls = arguments.first().filter(|_| ignores_nulls == "true");
+        let nulls = arguments.first().filter(|_| ignores_nulls);
         let candidates = CandidateRows::new(nulls.and_then(|it| it.logical_nulls()));
         let results = match (name, arguments) {
             ("lag" | "lead", [values, rest @ ..]) => {

@@ -180,7 +180,7 @@ pub(super) fn cast_expression(value: PhysicalExprRef, data_type: &DataType) -> P
 }
 
 /// Returns `function(argument)` over the rows of `input`.
-pub(super) fn create_aggregate(
+pub fn create_aggregate(
     function: Arc<AggregateUDF>,
     argument: PhysicalExprRef,
     input: &PlanRef,

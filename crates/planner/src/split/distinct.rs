@@ -21,6 +21,7 @@ use super::columns::{
     name_expressions, project_expressions, reindex_columns,
 };
 use super::filtered_scan::{RowOperators, has_exact_order, project_to_schema};
+use super::percentile_readers::PercentileReaders;
 use crate::PlanRef;
 use crate::analysis::{has_volatile_expression, is_deterministic};
 use crate::operators::{Concat, OperatorExec};
@@ -169,7 +170,7 @@ pub(super) fn deduplicate_joined_rows(
 /// Returns a join of two aggregates that equals `plan`: one of the functions that can be expanded, and
 /// one of the others. Each reads the input.
 fn separate_unsupported(plan: &PlanRef, aggregate: &AggregateExec) -> Result<Option<PlanRef>> {
-    separate_functions(plan, aggregate, |it| it.is_distinct() && is_supported(it))
+    separate_functions(plan, aggregate, is_expandable)
 }
 
 /// The same for the functions of the first distinct argument, if there are several such arguments.
@@ -187,47 +188,109 @@ pub(super) fn separate_first_argument(
     }
 }
 
+/// Like [`separate_unsupported`], for the aggregate of `readers` and those. The percentiles are computed
+/// below the join, because only directly above its aggregate can a list be sorted on disk.
+pub(super) fn separate_percentiles(readers: &PercentileReaders) -> Result<Option<PlanRef>> {
+    let aggregate: &AggregateExec = readers.plan.downcast_ref().expect("it is an aggregate");
+    let Some(mut parts) = AggregateParts::new(readers.plan, aggregate, is_expandable)? else {
+        return Ok(None);
+    };
+    let [calls, expressions] = readers.extract_calls()?;
+    let (key_count, [_, others]) = (parts.key_count, &parts.functions);
+    let aggregate_columns =
+        (0..key_count).chain(others.iter().map(|it| key_count + it)).collect_vec();
+    let mut outputs = list_columns(&parts.plans[1].schema());
+    for (output, column) in std::iter::zip(&mut outputs, &aggregate_columns) {
+        if readers.calls.iter().any(|call| call.0 == *column) {
+            *output = lit(true);
+        }
+    }
+    for call in &calls {
+        outputs.push(reindex_columns(call, |it| {
+            aggregate_columns.partition_point(|&other| other < it)
+        })?);
+    }
+    parts.plans[1] = project_expressions(Arc::clone(&parts.plans[1]), outputs)?;
+    let (joined, columns) = parts.join_parts()?;
+    readers.apply_expressions(&expressions, joined, &columns).map(Some)
+}
+
 fn separate_functions(
     plan: &PlanRef,
     aggregate: &AggregateExec,
     is_expanded: impl Fn(&AggregateFunctionExpr) -> bool,
 ) -> Result<Option<PlanRef>> {
-    let functions = aggregate.aggr_expr();
-    let (expanded, others): (Vec<_>, Vec<_>) =
-        (0..functions.len()).partition(|&index| is_expanded(&functions[index]));
-    if expanded.is_empty()
-        || aggregate.group_expr().has_grouping_set()
-        || has_volatile_expression(plan)
-        || !is_deterministic(aggregate.input())
-    {
-        return Ok(None);
-    }
-    let create_part = |indexes: &[usize]| {
-        let (functions, filters) = (indexes.iter())
-            .map(|&index| (Arc::clone(&functions[index]), aggregate.filter_expr()[index].clone()))
-            .unzip();
-        let input = Arc::clone(aggregate.input());
-        create_single_phase(aggregate.group_expr().clone(), functions, filters, input)
-    };
-    let (left, right) = (create_part(&expanded)?, create_part(&others)?);
-    let key_count = aggregate.group_expr().expr().len();
-    let keys = list_columns(&left.schema()).into_iter().take(key_count);
-    let joined: PlanRef = if key_count == 0 {
-        Arc::new(CrossJoinExec::new(left, right))
-    } else {
-        let keys = keys.map(|key| (Arc::clone(&key), key)).collect();
-        HashJoinExecBuilder::new(left, right, keys, JoinType::Inner)
-            .with_partition_mode(PartitionMode::CollectLeft)
-            .with_null_equality(NullEquality::NullEqualsNull)
-            .build_exec()?
-    };
-    let mut columns = list_columns(&joined.schema());
-    let mut results = columns.split_off(key_count);
-    results.drain(expanded.len()..expanded.len() + key_count);
-    let results = expanded.iter().chain(&others).zip(results).sorted_by_key(|(index, _)| **index);
-    columns.extend(results.map(|(_, column)| column));
+    let Some(parts) = AggregateParts::new(plan, aggregate, is_expanded)? else { return Ok(None) };
+    let (joined, columns) = parts.join_parts()?;
     let projected = project_expressions(joined, columns)?;
     Ok(Some(OperatorExec::create_plan(Concat, vec![projected], plan.schema())))
+}
+
+/// Two aggregates of one input by the same keys: one of the functions to expand, and one of the others.
+struct AggregateParts {
+    key_count: usize,
+    plans: [PlanRef; 2],
+    /// For each part, the indexes of its functions in the original aggregate.
+    functions: [Vec<usize>; 2],
+}
+
+impl AggregateParts {
+    fn new(
+        plan: &PlanRef,
+        aggregate: &AggregateExec,
+        is_expanded: impl Fn(&AggregateFunctionExpr) -> bool,
+    ) -> Result<Option<Self>> {
+        let functions = aggregate.aggr_expr();
+        let (expanded, others): (Vec<_>, Vec<_>) =
+            (0..functions.len()).partition(|&index| is_expanded(&functions[index]));
+        if expanded.is_empty()
+            || aggregate.group_expr().has_grouping_set()
+            || has_volatile_expression(plan)
+            || !is_deterministic(aggregate.input())
+        {
+            return Ok(None);
+        }
+        let create_part = |indexes: &[usize]| {
+            let (functions, filters) = (indexes.iter())
+                .map(|&index| {
+                    (Arc::clone(&functions[index]), aggregate.filter_expr()[index].clone())
+                })
+                .unzip();
+            let input = Arc::clone(aggregate.input());
+            create_single_phase(aggregate.group_expr().clone(), functions, filters, input)
+        };
+        let plans = [create_part(&expanded)?, create_part(&others)?];
+        let key_count = aggregate.group_expr().expr().len();
+        Ok(Some(Self { key_count, plans, functions: [expanded, others] }))
+    }
+
+    /// Returns the join, and its columns in the order of the original aggregate's. Any further columns
+    /// of the second part follow.
+    fn join_parts(self) -> Result<(PlanRef, Vec<PhysicalExprRef>)> {
+        let Self { key_count, plans: [left, right], functions: [expanded, others] } = self;
+        let keys = list_columns(&left.schema()).into_iter().take(key_count);
+        let joined: PlanRef = if key_count == 0 {
+            Arc::new(CrossJoinExec::new(left, right))
+        } else {
+            let keys = keys.map(|key| (Arc::clone(&key), key)).collect();
+            HashJoinExecBuilder::new(left, right, keys, JoinType::Inner)
+                .with_partition_mode(PartitionMode::CollectLeft)
+                .with_null_equality(NullEquality::NullEqualsNull)
+                .build_exec()?
+        };
+        let mut columns = list_columns(&joined.schema());
+        let mut results = columns.split_off(key_count);
+        results.drain(expanded.len()..expanded.len() + key_count);
+        let further_columns = results.split_off(expanded.len() + others.len());
+        let results =
+            expanded.iter().chain(&others).zip(results).sorted_by_key(|(index, _)| **index);
+        columns.extend(results.map(|(_, column)| column).chain(further_columns));
+        Ok((joined, columns))
+    }
+}
+
+fn is_expandable(function: &AggregateFunctionExpr) -> bool {
+    function.is_distinct() && is_supported(function)
 }
 
 fn is_count(function: &AggregateFunctionExpr) -> bool {
@@ -272,7 +335,8 @@ fn group_by_each_value(
     Ok(PhysicalGroupBy::new(expressions, nulls, (0..value_count).map(list_nulled).collect(), true))
 }
 
-pub(super) fn create_single_phase(
+/// Returns an aggregate of raw rows with final results.
+pub fn create_single_phase(
     group_by: PhysicalGroupBy,
     functions: Vec<Arc<AggregateFunctionExpr>>,
     filters: Vec<Option<PhysicalExprRef>>,

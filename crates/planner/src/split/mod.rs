@@ -67,8 +67,10 @@ use shoal_scan::TableScanExec;
 
 use self::alternatives::Assumptions;
 pub(crate) use self::alternatives::split_into_stages;
+pub use self::columns::create_aggregate;
 pub use self::columns::list_columns;
 pub(crate) use self::columns::{list_output_expressions, reindex_columns};
+pub use self::distinct::create_single_phase;
 use self::distribution::{Distribution, trace_column};
 use self::grouping::get_window_keys;
 pub(crate) use self::join::{Join, SIDES};

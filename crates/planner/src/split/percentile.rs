@@ -15,6 +15,7 @@ use super::columns::{
     ComputedColumns, apply_filter, create_aggregate, create_column, list_columns, name_expressions,
     select_columns,
 };
+use super::distinct::separate_percentiles;
 use super::distribution::Distribution;
 use super::grouping::has_whole_groups;
 use super::percentile_readers::{OrderStatistic, PercentileReaders};
@@ -160,6 +161,21 @@ impl Splitter<'_> {
     pub(super) fn has_few_values(&self, input: &PlanRef) -> bool {
         self.options.skew_handling != SkewHandling::Forced
             && self.estimator.estimate_rows(input) < self.options.max_undivided_value_count as f64
+    }
+
+    /// Applies [`separate_percentiles`] to `plan`, if its aggregate would otherwise be separated alone.
+    pub(super) fn separate_undivided_percentiles(&self, plan: &PlanRef) -> Result<Option<PlanRef>> {
+        let Some(readers) = PercentileReaders::from_plan(plan, usize::MAX, |_| false) else {
+            return Ok(None);
+        };
+        let aggregate: &AggregateExec = readers.plan.downcast_ref().expect("it is an aggregate");
+        let input = aggregate.input();
+        let is_separated = *aggregate.mode() == AggregateMode::Single
+            && !self.options.is_incremental
+            && !has_order(input)
+            && self.should_handle_skew(input)
+            && (self.has_few_values(input) || PercentileQuery::from_plan(plan).is_none());
+        if is_separated { separate_percentiles(&readers) } else { Ok(None) }
     }
 
     pub(super) fn split_percentiles(&mut self, query: &PercentileQuery) -> Result<Subplan> {

@@ -52,6 +52,8 @@ pub struct PercentileReaders<'a> {
     /// The output columns and then the predicates, top down. They read the aggregate's columns,
     /// after which each call has a list and a fraction.
     expressions: Vec<PhysicalExprRef>,
+    /// The same, reading only the aggregate's columns.
+    original_expressions: Vec<PhysicalExprRef>,
 }
 
 impl<'a> PercentileReaders<'a> {
@@ -91,7 +93,8 @@ impl<'a> PercentileReaders<'a> {
                 .collect::<Option<_>>()?;
             expressions.extend(operator.downcast_ref().map(FilterExec::predicate).cloned());
         }
-        let mut calls = Vec::<(usize, OrderStatistic)>::new();
+        let (mut calls, original_expressions) =
+            (Vec::<(usize, OrderStatistic)>::new(), expressions.clone());
         let mut rewrite = |expression| {
             let is_accepted = |call: &(usize, _)| {
                 is_list(call.0)
@@ -113,7 +116,13 @@ impl<'a> PercentileReaders<'a> {
             .ok()?;
         let is_list_read = (expressions.iter().flat_map(collect_columns))
             .any(|column| calls.iter().any(|it| it.0 == column.index()));
-        (!calls.is_empty() && !is_list_read).then_some(Self { operators, plan, calls, expressions })
+        (!calls.is_empty() && !is_list_read).then_some(Self {
+            operators,
+            plan,
+            calls,
+            expressions,
+            original_expressions,
+        })
     }
 
     /// Returns whether no result depends on the order of the aggregate's input rows.
@@ -127,13 +136,36 @@ impl<'a> PercentileReaders<'a> {
 
     /// Returns the filters and projections over `plan`. `columns` gives each of the aggregate's
     /// columns, and then the list and the fraction of each call.
-    pub fn apply_operators(
+    pub fn apply_operators(&self, plan: PlanRef, columns: &[PhysicalExprRef]) -> Result<PlanRef> {
+        self.apply_expressions(&self.expressions, plan, columns)
+    }
+
+    /// Returns the percentiles as expressions of the aggregate's columns, and the argument of
+    /// [`Self::apply_expressions`] that reads their results as further columns.
+    pub(super) fn extract_calls(&self) -> Result<[Vec<PhysicalExprRef>; 2]> {
+        let (mut calls, column_count) = (Vec::new(), self.plan.schema().fields().len());
+        let mut extract_call = |expression: PhysicalExprRef| {
+            if !recognize_call(&expression).is_some_and(|it| self.calls.contains(&it)) {
+                return Ok(Transformed::no(expression));
+            }
+            let index = calls.iter().take_while(|&other| *other != expression).count();
+            calls.extend((index == calls.len()).then_some(expression));
+            Ok(Transformed::yes(Arc::new(Column::new("percentile", column_count + index)) as _))
+        };
+        let expressions = (self.original_expressions.iter().cloned())
+            .map(|it| it.transform_down(&mut extract_call).data())
+            .try_collect()?;
+        Ok([calls, expressions])
+    }
+
+    /// Like [`Self::apply_operators`], with other `expressions` for the outputs and the predicates.
+    pub(super) fn apply_expressions(
         &self,
+        expressions: &[PhysicalExprRef],
         mut plan: PlanRef,
         columns: &[PhysicalExprRef],
     ) -> Result<PlanRef> {
-        let mut expressions: Vec<_> = self
-            .expressions
+        let mut expressions: Vec<_> = expressions
             .iter()
             .map(|it| substitute_columns(Arc::clone(it), columns))
             .try_collect()?;

@@ -32,7 +32,9 @@ impl Splitter<'_> {
         if let Some(filter) = plan.downcast_ref::<FilterExec>() {
             self.record_rank_limit(filter);
         }
-        if let Some(query) = PercentileQuery::from_plan(plan)
+        if let Some(separated) = self.separate_undivided_percentiles(plan)? {
+            return self.split(&separated, false);
+        } else if let Some(query) = PercentileQuery::from_plan(plan)
             && self.should_handle_skew(query.get_input())
         {
             return self.split_percentiles(&query);

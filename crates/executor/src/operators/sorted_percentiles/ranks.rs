@@ -62,6 +62,16 @@ pub(super) fn sort_values(
     columns: Range<usize>,
     context: &Arc<TaskContext>,
 ) -> Result<BatchStream> {
+    execute_sorted(flatten_states(states, schema, key_count, columns), key_count + 1, context)
+}
+
+/// Returns the rows of [`flatten_lists`]: the keys, a value, and an integer for each of `columns`.
+pub(super) fn flatten_states(
+    states: BatchStream,
+    schema: &Schema,
+    key_count: usize,
+    columns: Range<usize>,
+) -> PlanRef {
     let mut fields = schema.fields()[..key_count].to_vec();
     fields.push(
         Field::new("value", get_element_field(schema, columns.start).data_type().clone(), true)
@@ -74,9 +84,7 @@ pub(super) fn sort_values(
         let [keys, inputs] = [0..key_count, columns.clone()].map(|it| batch.columns()[it].to_vec());
         stream::iter(flatten_lists(keys, inputs, Arc::clone(&row_schema)))
     });
-    let rows =
-        OperatorExec::create_plan(SingleUse::new(rows.try_flatten().boxed()), vec![], schema);
-    execute_sorted(rows, key_count + 1, context)
+    OperatorExec::create_plan(SingleUse::new(rows.try_flatten().boxed()), vec![], schema)
 }
 
 /// `inputs` are a column of lists and any columns of integers. Each row gives a header with the
