@@ -26,8 +26,8 @@ pub struct QueryRequest {
     pub session: Session,
     /// The statement.
     pub query: Query,
-    /// The values of `$1`, `$2` and so on.
-    pub parameters: Vec<ScalarValue>,
+    /// The values of `$1`, `$2` and so on. They may be large, so the clones of a request share them.
+    pub parameters: Arc<[ScalarValue]>,
     /// Requests of one user with the same key are the same query.
     pub idempotency_key: Option<String>,
     /// An ID from [`PollingService::allocate_query_id`]. Requests with the same one are the same query.
@@ -46,7 +46,7 @@ impl QueryRequest {
         Self {
             session,
             query,
-            parameters,
+            parameters: parameters.into(),
             idempotency_key: None,
             query_id: None,
             cancellation: Default::default(),
