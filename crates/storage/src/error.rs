@@ -78,6 +78,13 @@ pub fn is_failed_precondition(error: &object_store::Error) -> bool {
     matches!(error, object_store::Error::AlreadyExists { .. }) && !is_conflict
 }
 
+/// Returns whether the store has declined a request because of its rate.
+pub fn is_throttled(error: &object_store::Error) -> bool {
+    find_source::<RetryError>(error).is_some_and(|response| {
+        response.status().is_some_and(|status| status == 429) || has_code(response, "SlowDown")
+    })
+}
+
 /// Returns whether a write failed because the store or its quota is full.
 pub fn is_out_of_space(error: &object_store::Error) -> bool {
     let local_kind = find_source(error).map(io::Error::kind);

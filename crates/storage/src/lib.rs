@@ -44,7 +44,7 @@ pub use crate::client::is_directory_bucket;
 use crate::client::{Client, SharedConnector};
 pub use crate::credentials::create_aws_provider;
 pub use crate::error::{
-    attribute_to_store, classify_error, is_failed_precondition, is_out_of_space,
+    attribute_to_store, classify_error, is_failed_precondition, is_out_of_space, is_throttled,
 };
 use crate::listing::ListScope;
 pub use crate::listing::{ListRange, PageCheck};

@@ -296,3 +296,13 @@ def test_glue_has_the_current_columns_and_totals(binary_directory, stand_in, tmp
                 (it["Name"], it["Type"]) for it in table["StorageDescriptor"]["Columns"]
             ] == expected
             assert table["Parameters"]["numRows"] == "1"
+
+
+def test_throttled_creation_is_sent_again(hadoop_cluster, name):
+    is_throttled = hadoop_cluster.proxy.intercept_once(
+        lambda request: request.is_upload("/v1.metadata.json"),
+        lambda _: (503, {}, b"<Error><Code>SlowDown</Code></Error>"),
+    )
+    with hadoop_cluster.connect() as connection:
+        connection.execute(f"CREATE TABLE {name} AS SELECT 1 AS id")
+    assert is_throttled.is_set() and list_ids(hadoop_cluster, name) == [1]

@@ -8,7 +8,7 @@ use futures::try_join;
 use object_store::{PutMode, PutPayload};
 use serde_json::Value;
 use shoal_core::{Error, ErrorKind, Result};
-use shoal_storage::{Storage, classify_error, is_failed_precondition};
+use shoal_storage::{Storage, classify_error, is_failed_precondition, is_throttled};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 use uuid::Uuid;
@@ -261,6 +261,10 @@ impl Committer for HadoopCommitter {
             }
             Err(error @ object_store::Error::AlreadyExists { .. }) => {
                 return Err(CommitError::Refused(convert_create_error(error)));
+            }
+            // An uncertain creation is never sent again, unlike an update.
+            Err(error) if base.is_none() && is_throttled(&error) => {
+                return Err(CommitError::Refused(classify_error(error)));
             }
             Err(error) => return Err(CommitError::from_reply(classify_error(error))),
         }
