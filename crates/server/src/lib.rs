@@ -21,6 +21,7 @@ mod pending_logins;
 mod polling;
 mod postgres;
 mod quota;
+mod reload_gate;
 mod request_body;
 mod request_memory;
 mod service;

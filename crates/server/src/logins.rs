@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use shoal_core::{Error, ErrorKind, RequiredGrants, Result};
 use shoal_sql::Session;
 
+use crate::reload_gate::load_current_users;
 use crate::{QueryResult, Users};
 
 /// How often a transfer checks its login without a reload.
@@ -82,7 +83,7 @@ impl Authorizer {
 
     /// Like [`Self::check_request`], within a request. That may outlast the expiry of its token.
     pub(crate) async fn check_revocation(&self) -> Result<()> {
-        self.users.load_full().check_revocation(&self.login).await
+        load_current_users(&self.users).await.check_revocation(&self.login).await
     }
 
     /// Returns `session` with the current grants. Call it after waiting for the client's input.

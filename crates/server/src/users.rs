@@ -22,6 +22,7 @@ use crate::ldap::{Directory, LdapOptions};
 use crate::logins::{Credential, Login};
 use crate::oidc::{OAUTH_USER, OIDC_USER, OidcOptions, Provider};
 use crate::password::{PasswordHash, SALT_BYTES, compute_fingerprint, compute_hmac};
+use crate::reload_gate::ReloadGate;
 
 /// A token names its user as well, so it must be too long to guess or to collide.
 const MIN_TOKEN_BYTES: usize = 16;
@@ -50,6 +51,7 @@ pub struct Users {
     /// A user who has the row filters and the masks of all users and groups.
     all_policies: Grants,
     catalogs: Arc<CatalogNames>,
+    pub(crate) reload_gate: ReloadGate,
 }
 
 /// What one user may do. Cheap to clone.
@@ -122,6 +124,7 @@ impl Users {
             directory: None,
             all_policies: Grants::default(),
             catalogs: Arc::default(),
+            reload_gate: ReloadGate::default(),
         }
     }
 
@@ -182,6 +185,12 @@ impl Users {
             }
             tokio::time::sleep(KEY_CHECK_INTERVAL).await;
         }
+    }
+
+    /// Records that these users match their files, or stay in effect although they do not. From the first
+    /// call on, requests wait while the last one is over 2 s old.
+    pub fn record_file_check(&self) {
+        self.reload_gate.record_check();
     }
 
     /// Sets the union of the row filters and the masks of all users and groups.
@@ -376,6 +385,7 @@ impl Users {
     /// Makes each user who is also in `previous` the same account, whose sessions continue.
     pub fn with_accounts_of(mut self, previous: &Self) -> Self {
         self = self.with_catalogs(previous.catalogs.clone());
+        self.reload_gate = previous.reload_gate.clone();
         for (name, account) in &mut self.accounts {
             account.id = previous.get_account_id(name).unwrap_or(account.id);
         }

@@ -4,6 +4,7 @@ import os
 import signal
 import socket
 import threading
+import time
 from collections.abc import Iterator
 
 import adbc_driver_manager
@@ -317,3 +318,23 @@ def test_reload_during_an_outage_of_the_store_applies(
             wait_until(lambda: get_metric(node, "shoal_config_reload_failed"))
             is_down.clear()
         wait_until(lambda: call_api(node, "/", "former").status_code == 401)
+
+
+@pytest.mark.parametrize("protocol", ["postgres", "http"])
+def test_paused_node_applies_a_revocation_before_the_next_write(nodes, protocol):
+    node, sql = nodes.nodes[0], "INSERT INTO db.members VALUES (77)"
+    with connect_postgres(node, "ann") as connection:
+        os.kill(node["pid"], signal.SIGSTOP)
+        try:
+            text = nodes.config_path.read_text()
+            nodes.config_path.write_text(
+                text.replace(f"{CREDENTIALS}, {GRANTS}", REVOCATIONS["grant"][0])
+            )
+            time.sleep(2.1)
+        finally:
+            threading.Timer(0.3, os.kill, [node["pid"], signal.SIGCONT]).start()
+        if protocol == "http":
+            assert call_api(node, "/v1/queries", "ann", sql=sql).status_code == 403
+        else:
+            with pytest.raises(InsufficientPrivilege):
+                connection.execute(sql)

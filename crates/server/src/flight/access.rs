@@ -16,6 +16,7 @@ use super::error::convert_error;
 use crate::authorization::{IMPERSONATION_HEADER, authenticate_header, get_credentials};
 use crate::listener::Admission;
 use crate::logins::Authorizer;
+use crate::reload_gate::load_current_users;
 use crate::{QueryService, ServerOptions};
 
 pub(super) const AUTHORIZATION: &str = "authorization";
@@ -31,7 +32,7 @@ pub(super) async fn create_session(
     options: &ServerOptions,
     admission: &Admission,
 ) -> Result<(Session, Authorizer)> {
-    let (users, header) = (options.users.load_full(), headers.get(AUTHORIZATION));
+    let (users, header) = (load_current_users(&options.users).await, headers.get(AUTHORIZATION));
     let login =
         authenticate_header(&users, header.map(|it| it.as_bytes()), &admission.throttle).await?;
     let target =

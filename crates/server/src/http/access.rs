@@ -20,6 +20,7 @@ use crate::ServerOptions;
 use crate::authorization::{IMPERSONATION_HEADER, authenticate_header};
 use crate::listener::Admission;
 use crate::logins::{Authorizer, Credential, Login};
+use crate::reload_gate::load_current_users;
 use crate::tls::report_missing_tls;
 
 /// These need no credentials, so load balancers and scrapers may read them without TLS.
@@ -45,7 +46,7 @@ pub(super) async fn identify_user(
     mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    let (users, headers) = (options.users.load_full(), request.headers());
+    let (users, headers) = (load_current_users(&options.users).await, request.headers());
     let header = headers.get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
     let target = [IMPERSONATION_HEADER, USER_HEADER].iter().find_map(|it| get_header(headers, it));
     let provider = users.get_provider().filter(|it| it.has_web_client() && header.is_none());

@@ -24,6 +24,7 @@ use crate::authorization::authenticate_password;
 use crate::listener::Admission;
 use crate::login_throttle::LoginThrottle;
 use crate::oidc::{MAX_TOKEN_BYTES, OAUTH_USER};
+use crate::reload_gate::load_current_users;
 use crate::tls::report_missing_tls;
 use crate::{ServerOptions, Tls, Users, logins};
 
@@ -96,7 +97,7 @@ async fn log_in(
     let get_name = |key| parameters.get(key).filter(|name| !name.is_empty());
     let user = get_name("user")
         .ok_or_else(|| create_protocol_error("the start-up message has no user"))?;
-    let users = server_options.users.load_full();
+    let users = load_current_users(&server_options.users).await;
     let database = get_name("database").unwrap_or(user);
     let login = authenticate_user(wire, tls, &users, user, &admission.throttle).await?;
     let mut settings = parse_options(parameters.get("options").map_or("", String::as_str))?;

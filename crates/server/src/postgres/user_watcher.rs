@@ -9,6 +9,7 @@ use shoal_sql::Session;
 use super::transaction::Transaction;
 use crate::Users;
 use crate::logins::{Authorizer, Login, RowGuard};
+use crate::reload_gate::load_current_users;
 use crate::users::report_removed_user;
 
 pub(super) struct UserWatcher {
@@ -31,7 +32,7 @@ impl UserWatcher {
     /// Like [`Authorizer::check_request`], but it also fails if a new user has the same credentials.
     pub(super) async fn check_request(&self) -> Result<()> {
         let user = &self.authorizer.get_login().user;
-        if self.current.load().get_account_id(user) != self.account_id {
+        if load_current_users(&self.current).await.get_account_id(user) != self.account_id {
             return Err(report_removed_user(user));
         }
         self.authorizer.check_request().await

@@ -58,6 +58,7 @@ impl ConfigReloader {
     /// Applies every change to `node`, and never completes.
     pub(super) async fn run_reloads(mut self, node: &Node) {
         loop {
+            self.server.users.load().record_file_check();
             self.wait_for_change().await;
             self.reload_config(node).await;
         }
@@ -71,6 +72,10 @@ impl ConfigReloader {
             let current = self.files.read_versions();
             if current != self.files && previous.as_ref() == Some(&current) {
                 break;
+            }
+            // Requests wait for the first change, but not for files that keep changing.
+            if current == self.files || previous.is_some_and(|it| it != self.files) {
+                self.server.users.load().record_file_check();
             }
             previous = Some(current);
         }

@@ -1,0 +1,12 @@
+# H6: a node that resumed from a pause used the grants from before it
+
+**Found** by a tester (a model). A user whose grant had been removed 5 s earlier committed an `INSERT` at a node that had been stopped meanwhile, also after SIGHUP.
+
+**Cause.** The reload's two polls counted the node's running time, and requests did not wait for them.
+
+**Fix.** `server/src/reload_gate.rs`. The reloader records each comparison with the files, and a request waits while the last one is over 2 s old.
+
+**Cost.** A read of a lock and of the clock for each request. After a pause, requests wait about 1 s if a file has changed. While a reload waits for an unavailable ledger, they wait for 3 s of every 5, and then use the former grants.
+A suspended machine's monotonic clock may not advance, and it then gets its 2 s anew.
+
+**Test.** `test_paused_node_applies_a_revocation_before_the_next_write`.
