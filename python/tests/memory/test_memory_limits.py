@@ -192,3 +192,15 @@ def test_scans_on_many_threads_wait_for_the_memory_of_a_small_node(cluster, user
     assert result == [(row_count // 4, (row_count - 4) * 7919, 0, max(codes[::4]))]
     # The memory guard stops a query at 516 MiB.
     assert read_peak_bytes(node) < 495 * MIB
+
+
+def test_long_filter_is_not_copied_into_each_operand_of_a_union(cluster):
+    cluster.write_table("db.t", {"id": range(10)})
+    node = start_node(cluster)
+    union = " UNION ALL ".join(["SELECT id FROM db.t"] * 200)
+    values = ", ".join(f"id + {it}" for it in range(10_000))
+
+    rows = run_query(node, f"SELECT count(*) FROM ({union}) WHERE 5 IN ({values}) AND id > 1")
+
+    assert rows == [(4 * 200,)]
+    assert read_peak_bytes(node) < 512 * MIB

@@ -6,15 +6,17 @@
 //! should have removed.
 //!
 //! It also replaces each column of a moved condition with its definition. Over a chain of select lists
-//! that each read a column twice, the condition doubles at every step.
+//! that each read a column twice, the condition doubles at every step. Each operand of a `UNION ALL` gets a
+//! copy too, all in one step.
 //!
 //! And it moves a condition into the operands of `EXCEPT`, where it can fail on a row that is not in
 //! the result. But it moves none below `OFFSET 0`, where a plain comparison is safe and prunes files.
 
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{JoinType, NullEquality, Result};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, Limit, LogicalPlan};
+use itertools::Itertools;
 use shoal_functions::fallibility::{can_expr_fail, is_plain_expr};
 
 use super::inferred_conditions::push_down_conditions;
@@ -24,6 +26,8 @@ use crate::optimize::plans::{add_filter, any_node};
 
 /// The most nodes by which repeated definitions may grow a condition in one step.
 const MAX_COPIED_NODE_COUNT: usize = 256;
+/// The most nodes that the copies of a filter's conditions may have in all operands of a union.
+const MAX_UNION_NODE_COUNT: usize = 500_000;
 
 pub(crate) fn push_down_filter(
     plan: LogicalPlan,
@@ -49,8 +53,10 @@ pub(crate) fn push_down_filter(
         let barrier = LogicalPlan::Limit(Limit { input, ..limit.clone() });
         return add_filter(barrier, fixed).map(Transformed::yes);
     }
+    let max_node_count = compute_union_node_limit(&conditions, input)?;
     let (fixed, movable): (Vec<_>, Vec<_>) = conditions.into_iter().partition(|it| {
         count_copied_nodes(it, input) > MAX_COPIED_NODE_COUNT
+            || max_node_count.is_some_and(|limit| count_nodes(it) >= limit)
             || (is_except(input) || stays_above_window(it, input))
                 && can_expr_fail(it, input.schema())
     });
@@ -63,6 +69,35 @@ pub(crate) fn push_down_filter(
     let below = add_filter(input.clone(), movable.into_iter().cloned())?;
     let below = push_down_conditions(below, apply_rule)?.data;
     add_filter(below, fixed.into_iter().cloned()).map(Transformed::yes)
+}
+
+/// If `operator` is a union that cannot take all `conditions`, returns the least size of those that stay.
+fn compute_union_node_limit(conditions: &[&Expr], operator: &LogicalPlan) -> Result<Option<usize>> {
+    if !matches!(operator, LogicalPlan::Union(_)) {
+        return Ok(None);
+    }
+    let mut copy_count = 0;
+    operator.apply(|node| {
+        if let LogicalPlan::Union(union) = node {
+            copy_count += union.inputs.len().saturating_sub(1);
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    let mut total_count = 0;
+    Ok(conditions.iter().map(|it| count_nodes(it)).sorted().find(|node_count| {
+        total_count += node_count * copy_count;
+        total_count > MAX_UNION_NODE_COUNT
+    }))
+}
+
+/// A long literal counts as the nodes that would take its memory.
+fn count_nodes(condition: &Expr) -> usize {
+    let mut node_count = 0;
+    any_node(condition, |node| {
+        node_count += 1 + node.as_literal().map_or(0, |it| it.size() / size_of::<Expr>());
+        false
+    });
+    node_count
 }
 
 fn is_except(operator: &LogicalPlan) -> bool {
@@ -89,7 +124,7 @@ fn count_copied_nodes(condition: &Expr, operator: &LogicalPlan) -> usize {
         LogicalPlan::Projection(projection) => &projection.expr,
         _ => return 0,
     };
-    let count_nodes = |definition: &Expr| {
+    let count_operators = |definition: &Expr| {
         let mut node_count = 0;
         any_node(definition, |node| {
             node_count += usize::from(!matches!(node, Expr::Alias(_) | Expr::Literal(..)));
@@ -100,7 +135,7 @@ fn count_copied_nodes(condition: &Expr, operator: &LogicalPlan) -> usize {
     let references = condition.column_refs_counts().into_iter();
     let node_counts = references.filter_map(|(column, reference_count)| {
         let definition = definitions.get(operator.schema().maybe_index_of_column(column)?)?;
-        Some((reference_count - 1) * count_nodes(definition).saturating_sub(1))
+        Some((reference_count - 1) * count_operators(definition).saturating_sub(1))
     });
     node_counts.sum()
 }

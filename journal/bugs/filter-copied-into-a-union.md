@@ -1,0 +1,11 @@
+# A long filter over a wide union took a node past its memory limit
+
+**Found by** a tester, which is a model. Planning 200 KB of conditions over a `UNION ALL` of 250 operands took a node to between 1.3 and 1.65 times `--memory-limit`.
+
+**Cause.** DataFusion copies a filter into all operands in one step, as small blocks and without a preemption point.
+
+**Fix.** The copies may have 500,000 nodes in all, counting nested unions. The smallest conditions move, and the others stay above the union. Five shapes of the tester's then peaked at 253 to 413 MiB of 1,024 (debug build).
+
+**Cost.** A condition that stays prunes no files. That takes, for example, a list of 20,000 values over 26 operands.
+
+**Test.** `test_long_filter_is_not_copied_into_each_operand_of_a_union` in `python/tests/memory/test_memory_limits.py`.
