@@ -1,12 +1,15 @@
 """Open bugs of execution. Each test is expected to fail."""
 
 import os
+import re
 import signal
+from pathlib import Path
 
 import numpy as np
 import psycopg
 import pytest
 
+from memory.test_memory_isolation import FULL_DISK_PREFIX
 from support.local_nodes import LocalNodes, run_query, submit_query
 from support.nodes import get_metric, wait_until
 
@@ -55,3 +58,21 @@ def test_query_that_has_crashed_a_node_runs_on_no_other(binary_directory, tmp_pa
             run_query(survivor, f"SELECT * FROM query_result('{query_id}')")
 
         assert not get_metric(survivor, "shoal_memory_stopped_queries_total")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K42: an allocation cannot fail")
+def test_failed_function_with_a_full_disk_does_not_end_its_node(binary_directory, tmp_path):
+    # Each of the 100 million characters is escaped as six.
+    sql = "SELECT length(to_json(repeat(chr(id::int), 100000000))::text) FROM db.t WHERE id < 2"
+    with LocalNodes(binary_directory, tmp_path, memory_limit="512MiB") as cluster:
+        cluster.write_table("db.t", {"id": [1, 2]})
+        node = cluster.start_node(prefix=FULL_DISK_PREFIX)
+        with pytest.raises(psycopg.OperationalError):
+            run_query(node, sql)
+
+        def read_memory_mib() -> int:
+            match = re.search(r"RssAnon:\s+(\d+)", Path(f"/proc/{node['pid']}/status").read_text())
+            assert match, "the node has exited"
+            return int(match[1]) >> 10
+
+        wait_until(lambda: read_memory_mib() < 150)

@@ -44,6 +44,10 @@ const MIN_EARLY_QUERY_PERCENT: u64 = 6;
 /// Blocked threads may overcommit once they hold this share of the limit, or have been charged the second.
 const MAX_BLOCKED_PERCENT: u64 = 50;
 const MAX_BLOCKED_CHARGE_PERCENT: u64 = 20;
+/// The same while memory is short.
+const MAX_BLOCKED_SHORTAGE_PERCENT: u64 = 20;
+/// The node fails if they take it over this share. By default, the machine has 125%.
+const MAX_OVERCOMMIT_PERCENT: u64 = 108;
 /// A small node reclaims earlier, because one attempt can allocate half of this meanwhile.
 const MIN_HEADROOM_BYTES: u64 = 192 << 20;
 /// The share of the limit above which, after reclaiming, the cache gives way. It is less on a small node.
@@ -221,16 +225,18 @@ impl MemoryGuard {
         let accounts = list_blocked_accounts();
         let held_bytes = accounts.iter().map(|it| estimate_query_bytes(it)).sum::<u64>();
         let charged_bytes = accounts.iter().map(|it| it.get_usage().memory_bytes).sum::<u64>();
-        held_bytes.min(uncached_bytes) >= self.get_share(MAX_BLOCKED_PERCENT)
+        let percent =
+            if is_memory_short() { MAX_BLOCKED_SHORTAGE_PERCENT } else { MAX_BLOCKED_PERCENT };
+        held_bytes.min(uncached_bytes) >= self.get_share(percent)
             || charged_bytes >= self.get_share(MAX_BLOCKED_CHARGE_PERCENT)
     }
 
-    /// Panics, which ends the node, if overcommitted blocks have taken it over its limit.
+    /// Panics, which ends the node, if overcommitted blocks have taken it well over its limit.
     fn check_overcommitted_queries(&self, min_resident_bytes: u64) {
         let held_bytes = measure_overcommitted_queries();
         assert!(
-            min_resident_bytes <= self.limit_bytes
-                || held_bytes < self.get_share(MAX_BLOCKED_PERCENT),
+            min_resident_bytes <= self.get_share(MAX_OVERCOMMIT_PERCENT)
+                || held_bytes < self.get_share(MAX_BLOCKED_SHORTAGE_PERCENT),
             "failed queries keep writing to {} of blocks that fit neither in --memory-limit nor in \
              the spill directory",
             ByteSize(held_bytes)

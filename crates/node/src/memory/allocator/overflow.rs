@@ -30,6 +30,8 @@ const MIN_PAGE_BYTES: usize = 4 << 10;
 const MAX_BLOCK_COUNT: usize = 4096;
 /// All blocks together are at most this multiple of the memory limit.
 const MAX_SIZE_FACTOR: u64 = 2;
+/// The same for a thread that is blocked, which must continue to free anything.
+const MAX_BLOCKED_SIZE_FACTOR: u64 = 16;
 /// A new block is not resident until it is written, which is assumed to be at least this fast.
 const MIN_WRITTEN_BYTES_PER_MICROSECOND: u64 = 512;
 /// A smaller block than the limit divided by this is assumed to be resident at once.
@@ -177,7 +179,7 @@ impl Overflow {
         };
         add_demand(growth_bytes as i64);
         self.guard.unpark();
-        if let Ok(block) = self.map_file(tag, size_bytes) {
+        if let Ok(block) = self.map_file(tag, size_bytes, MAX_SIZE_FACTOR) {
             add_demand(-(growth_bytes as i64));
             return Some(block);
         }
@@ -222,7 +224,7 @@ impl Overflow {
             thread::sleep(BLOCKED_POLL_INTERVAL);
             if self.claim_memory(growth_bytes) {
                 break None;
-            } else if let Ok(block) = self.map_file(tag, size_bytes) {
+            } else if let Ok(block) = self.map_file(tag, size_bytes, MAX_BLOCKED_SIZE_FACTOR) {
                 break Some(block);
             } else if CAN_OVERCOMMIT.load(Relaxed) {
                 if !is_query_overcommitted() {
@@ -268,10 +270,10 @@ impl Overflow {
         true
     }
 
-    fn map_file(&self, tag: HeapTag, size_bytes: u64) -> io::Result<*mut u8> {
+    fn map_file(&self, tag: HeapTag, size_bytes: u64, max_size_factor: u64) -> io::Result<*mut u8> {
         let other_bytes =
             lock(&self.blocks).iter().map(|&(_, size_bytes, _)| size_bytes as u64).sum::<u64>();
-        if get_overflow_bytes().max(other_bytes + size_bytes) > MAX_SIZE_FACTOR * self.limit_bytes
+        if get_overflow_bytes().max(other_bytes + size_bytes) > max_size_factor * self.limit_bytes
             || lock(&self.blocks).len() >= MAX_BLOCK_COUNT
         {
             return Err(io::ErrorKind::QuotaExceeded.into());
