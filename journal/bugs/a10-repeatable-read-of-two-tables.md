@@ -17,10 +17,29 @@ A table without such a snapshot, or with other columns then, fails with `40001`.
 **Cost.** A transaction pins its tables one after the other, and a recently changed one takes a lookup for each earlier table. A rewound table needs its history. A table that was created or altered after a fixed moment
 is `40001`, where it was read before. A writer whose clock is ahead by some time can have a commit hidden that was confirmed up to that time before the transaction, if an earlier table also changes. Nothing was timed.
 
-**Open.** Iceberg dates a snapshot by its writer's clock, before its commit, so no reader can be exact. Hive tables and directories have no snapshots. A Delta table could be rewound, and is not.
-`test_repeatable_read_hides_a_commit_that_was_prepared_earlier` is expected to fail.
-
 **Tests.** `test_repeatable_read_sees_all_tables_at_one_moment` and those after it.
 
 **A regression.** A tester (a model) read a table as empty in 9 of 234 transactions beside pyiceberg's `overwrite`. That is one commit with two entries in the snapshot log, and the rewind chose the first.
 The moment is now rounded down to a commit of the metadata log, and is `40001` if that log has none so early (`test_repeatable_read_sees_no_snapshot_inside_a_commit`).
+
+## Other formats, and writers' clocks
+
+**Found** by the first fix's own review, and the last two rows by a tester (a model).
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A commit that pyiceberg had prepared before the transaction, and sent later, was shown | A snapshot has its writer's time | A version is dated by the store's time of its metadata file (`iceberg/commit_times.rs`). The writer's time decides only within that second, or if the file is gone |
+| A Delta table was read as it is | It was not rewound | It is rewound by the times of its log's files. A commit in the same second as the moment is `40001` |
+| A Hive table or a directory was read as it is | It has no versions | If an earlier table has changed, it is read only if this node had found the same files before the moment, and is otherwise `40001`. Such an earlier table is listed again, where it used to count as changed |
+| A dropped and recreated table had no rows | A table without a snapshot had no time | Its metadata file has one, so it is `40001` |
+| `40001` after 100 commits | Only the current metadata log was searched | The search continues in the log of the oldest file |
+
+**Rejected.** Judging a directory by its files' times. A deleted file or a dropped partition leaves none, so that would still mix moments silently.
+
+**Cost.** One `HEAD` for each Iceberg table of a transaction, and up to eight more for each 100 versions of a rewind. An unchanged Hive table or directory is `40001` once at a node that has not seen its
+present files, if an earlier table changes. For a Hive table only `REPEATABLE READ` sees all files. A first transaction on n such tables lists them n²/2 times. Nothing was timed.
+
+**Open.** A metadata file is written before the catalog points to it, and no catalog records when that happened. Two histories that differ in that time leave the same bytes, so only refusing every rewind is exact, which was rejected above.
+`test_repeatable_read_hides_a_commit_whose_file_was_written_earlier` is expected to fail.
+
+**Tests.** `tables/test_repeatable_read.py`, `test_repeatable_read_finds_a_further_table_unchanged_or_fails`, and `test_repeatable_read_hides_a_commit_that_was_prepared_earlier` with those after it.

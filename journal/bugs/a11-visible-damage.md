@@ -14,3 +14,17 @@
 **Tests.** `test_overwritten_file_of_another_size_is_refused`, for Iceberg and for Delta, and `test_decimal_bounds_that_an_import_copied_do_not_prune`.
 
 **Cost.** 24 bytes of memory for each indexed file, and a few bytes for each split in a query's graph. A large Delta file with bytes that its footer does not account for takes one `HEAD` request when its footer is loaded. Tables with a name mapping prune no files by decimals.
+
+## A second search for ignored evidence
+
+**Fixed.** Spark's dynamic overwrite of a plain directory was read in part, although `.spark-staging-*` shows it. Only Hive tables were checked. It is now `40001` if one file of the job is in place and another is only staged
+(`test_half_of_a_dynamic_overwrite_of_a_directory_is_not_read`). That takes no request. A job that crashed there keeps the table refused until its staging directory is deleted, and the error says so.
+
+| Evidence | Why it was not used |
+|---|---|
+| A data file that is newer than its snapshot (K10) | Every copied or restored table has such files |
+| A metastore's `numFiles` that differs from the listing (K13, K15) | Spark leaves it stale in ordinary use: see `e3-emptied-partition.md` |
+| A directory with only `_temporary`, during a static overwrite (K13) | It equals an empty table during its first append |
+| Files that are newer than `_SUCCESS` (K13) | A copy, and any later writer without markers, leaves the same |
+| A first snapshot that is newer than a view (K16) | A table that was empty when the view was created has the same |
+| The pending files of S3A's magic committer (K13) | Not tried: no such writer was available to show what it leaves |

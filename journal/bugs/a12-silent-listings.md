@@ -22,3 +22,9 @@ error (`test_unreadable_table_does_not_hide_another_named_one`).
 (`listed_tables.rs`). It still lists the directories and checks the unknown ones, so a new table and a deleted directory show at once. It also lists each directory once instead of twice.
 One case is stale for those 10 s: a table whose files are deleted while hidden ones remain. An exact alternative, one recursive listing, would take a request for each 1,000 data files.
 `test_listing_of_many_tables_checks_only_new_directories` counts the requests.
+
+**Narrowed.** A Hive metastore has the columns of an ORC, text or transactional table, and listings now show them, also for a query that names the table (`test_hive.py`). For each object that is still omitted, PostgreSQL's protocol sends a
+`WARNING` with the cause (`test_warning_names_the_table_whose_columns_are_omitted`, `test_forbidden_namespace_has_no_tables`). That costs one more request for each such Hive table.
+
+**Why the rest has no fix.** The columns of a table whose metadata is corrupt or forbidden are unknown, so a listing can only omit them, invent them or fail. Failing was tried for queries that name their tables, and caused the regression above.
+Failing a query that has a forbidden namespace as a constant would also fail `nspname <> 'hidden'`. Flight SQL's listings have no field for a warning. Trino's protocol has one, which is not filled.

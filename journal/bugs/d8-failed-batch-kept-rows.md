@@ -7,9 +7,6 @@
 **Fix.** If `Parse` or `Bind` follows the `Execute` of an `INSERT … VALUES`, the insert is staged as in a transaction block (`postgres/batches.rs`). `Sync`, or any
 statement but another such insert into that table, commits the staged rows, and an error discards them. A single `INSERT` takes the same path as before.
 
-**Open.** Other writes of a pipeline or a message still commit one by one, because no commit spans several `UPDATE`s or tables. Refusing them would break
-scripts that the manual supports. The error's message now counts the writes that have committed. `test_failed_batch_of_updates_changes_nothing` is expected to fail.
-
 **Test.** `test_batch_of_inserts_commits_as_one_write` and `test_pipeline_runs_any_sequence_of_writes`.
 
 **Cost.** A batch's rows count against `--temporary-limit`. It makes one snapshot instead of one for each row.
@@ -21,16 +18,28 @@ scripts that the manual supports. The error's message now counts the writes that
 **Cause.** A subquery was detected by a substring, and only `Parse` or `Bind` continued a batch. pgjdbc sends `Close` first.
 
 **Fix.** Every `INSERT … VALUES` is staged, and the tree decides whether its node evaluates it alone. The lookahead skips `Close`, which drivers also send after a single statement.
-If a subquery reads the batch's own table, the batch commits first.
 
 **Tests.** `test_failed_batch_of_any_values_inserts_nothing` and the two after it.
 
-## Designs for a batch of `UPDATE`s
+## Batches of `UPDATE`, `DELETE` and `MERGE`
 
-None has been built. Each statement must read the effect of the earlier ones and report its own row count, so they cannot become one query.
+The first of these designs was built. Each statement must read the effect of the earlier ones and report its own row count, so they cannot become one query.
 
 | Design | Obstacle |
 |---|---|
 | A log of removed positions and new rows in the staged table, read as an overlay on the pinned snapshot | It would work. It needs an overlay with field IDs and row identities, and a commit without a statement's tree. A large `UPDATE` in a pipeline would then count against `--temporary-limit` |
 | Commits to a hidden branch, which `Sync` publishes | The commit protocol finds its snapshot only on `main`, and a lost connection would leave the branch |
 | A rollback after the error | Readers have seen the rows, another writer may have committed since, and a crash skips it |
+
+**Fix.** Each statement is a query whose result is appended to a log of removed identities and new rows (`writer/temporary/change_log.rs`). One task builds it, so that it finds a row that a join gives twice.
+Later statements read the table united with the added rows, minus the removed ones (`batched_table.rs`). An added row's identity is its index in its temporary table. The commit is an ordinary row change
+whose input is the net effect, and which is checked against the snapshot before the first statement. A statement on another table suspends the first table's write, so an error undoes both.
+The statements of one simple query, as psycopg2's `execute_batch` sends them, are a batch too.
+
+**Tests.** `writes/test_batches.py`, which compares seeded batches with PostgreSQL.
+
+**Cost.** One more query for each table, and one snapshot instead of one for each statement. Another commit at any time during the batch is a conflict. A statement that exceeds a limit of staging is computed twice.
+A script of row changes in one message no longer keeps its earlier ones after an error. Nothing was timed.
+
+**Open.** Glue, Hive and the Hadoop layout have no commit of several tables, so a conflict in the second table leaves the first committed (`test_batch_whose_second_commit_conflicts_changes_nothing` is expected to fail).
+`CREATE`, `DROP` and `RENAME` cannot be undone, so they commit a batch first. So do reads and the statements that `docs/writes.md` lists. Refusing those would fail pipelines that work today.

@@ -14,7 +14,16 @@
 **Cost.** Epochs are kept by the hash of a URL, so their table is unknown. Each `XX001` of a data file therefore ends the reuse of all earlier results, and a query that starts after it does not wait for an identical earlier one.
 The fragment cache and the states of other tables are kept. This was not measured.
 
-**Still open.** A restoration starts no epoch. A value that is read between the file's last `XX001` and its restoration is cached under the current epoch, and stays.
-Never caching such a file again would end that, but with one digest for all tables it would also end all sharing. It was not tried.
+**Test.** `python/tests/tables/test_restored_files.py`.
 
-**Test.** `python/tests/tables/test_restored_files.py`. Both cases failed before, and the open one is expected to fail.
+## Values that were read after the last error
+
+**Cause.** A restoration starts no epoch, so a value that was read between the file's last `XX001` and its restoration stayed cached under the current epoch.
+
+**Fix.** Nodes also exchange the table and the URL of a damaged file. Each query of that table sends a `HEAD` for it, and the entity tag and the time enter the file's generation and the table's digest.
+Never caching such a file again was rejected, because that would end all sharing for its table until a restart.
+
+**Cost.** One `HEAD` for each damaged file in each query of its table, also after the repair, until all nodes that know of it have restarted.
+A cluster that restarts as a whole learns only the URL's hash from the ledger, and only with `--cache-dir`. Without that, the file is again one whose damage nothing has revealed.
+
+**Tests.** `test_value_that_was_read_after_the_error_follows_a_restored_file` and the one after it.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use shoal_core::Result;
 use shoal_sql::View;
@@ -49,6 +50,15 @@ pub(crate) trait Backend: Send + Sync {
     /// Like [`Self::pin_table`], for a table that no query is expected to read.
     async fn inspect_table(&self, namespace: &str, name: &str) -> Result<Option<TableState>> {
         self.pin_table(namespace, name).await
+    }
+
+    /// See [`crate::Catalog::find_declared_schema`].
+    async fn find_declared_schema(
+        &self,
+        _namespace: &str,
+        _name: &str,
+    ) -> Result<Option<SchemaRef>> {
+        Ok(None)
     }
 
     /// Returns a state that is probably current, for an Iceberg table that [`Self::pin_table`] has found.

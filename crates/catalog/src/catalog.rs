@@ -172,6 +172,11 @@ impl Catalog {
         self.manifests.damaged_files.clone()
     }
 
+    /// Makes the next scans of `table` notice that a file of it that has proved corrupt was restored.
+    pub async fn check_damaged_files(&self, table: &TableVersions) {
+        self.manifests.damaged_files.check_versions(&table.name, &self.manifests.storage).await;
+    }
+
     /// Pins a snapshot of a table. For [`TableVersion::Current`] it is one that was current at some
     /// moment during this call.
     ///
@@ -256,6 +261,16 @@ impl Catalog {
         member.create_object(namespace, name, state)
     }
 
+    /// Returns the columns that a Hive metastore has for a table or a view of an unsupported format.
+    pub async fn find_declared_schema(
+        &self,
+        namespace: &str,
+        name: &str,
+    ) -> Result<Option<SchemaRef>> {
+        let (member, local_namespace) = self.resolve_name(namespace, name)?;
+        member.backend.find_declared_schema(local_namespace, name).await
+    }
+
     fn resolve_name<'a>(&self, namespace: &'a str, name: &str) -> Result<(&Member, &'a str)> {
         let found = self.find_member(namespace).filter(|_| is_valid_name(name));
         found.ok_or_else(|| create_undefined_error(namespace, name))
@@ -287,17 +302,28 @@ impl Catalog {
         &self,
         catalog: Option<&str>,
     ) -> Result<Vec<(String, String, ObjectKind)>> {
+        let listings = self.list_objects_by_namespace(catalog).await?.into_iter();
+        let objects = listings.flat_map(|(namespace, objects)| {
+            objects.into_iter().flatten().map(move |(name, kind)| (namespace.clone(), name, kind))
+        });
+        Ok(objects.collect())
+    }
+
+    /// Returns each namespace of `catalog` with its tables and views, or with `None` if its listing is forbidden.
+    pub async fn list_objects_by_namespace(
+        &self,
+        catalog: Option<&str>,
+    ) -> Result<Vec<(String, Option<Vec<(String, ObjectKind)>>)>> {
         let backend = &self.get_member(catalog)?.backend;
         let list_namespace = |namespace: String| async move {
             let objects = match backend.list_objects(&namespace).await {
-                Err(error) if error.kind == ErrorKind::PermissionDenied => Vec::new(),
-                objects => normalize_listing(objects?, |(name, _)| name),
+                Err(error) if error.kind == ErrorKind::PermissionDenied => None,
+                objects => Some(normalize_listing(objects?, |(name, _)| name)),
             };
-            let objects = objects.into_iter().map(|(name, kind)| (namespace.clone(), name, kind));
-            Result::<Vec<_>>::Ok(objects.collect())
+            Result::<_>::Ok((namespace, objects))
         };
         let listings = stream::iter(self.list_namespaces(catalog).await?).map(list_namespace);
-        listings.buffered(MAX_CONCURRENT_LISTINGS).try_concat().await
+        listings.buffered(MAX_CONCURRENT_LISTINGS).try_collect().await
     }
 }
 
@@ -445,19 +471,46 @@ impl TableVersions {
         }
     }
 
-    /// Returns the Unix times at which an Iceberg table's snapshots became current, by their writers' clocks.
-    pub fn list_commit_times_ms(&self) -> Option<Vec<i64>> {
+    /// Returns a digest of the files of a table that is not Iceberg. A Hive table has one only after
+    /// [`CatalogObject::pin_all_files`].
+    pub async fn compute_file_digest(&self) -> Option<u128> {
         match &self.format {
-            Format::Iceberg(metadata, _) => Some(metadata.list_commit_times()),
-            Format::Other(..) => None,
+            Format::Iceberg(..) => None,
+            Format::Other(_, current) => current.compute_file_digest().await,
         }
     }
 
-    /// Makes the snapshot of an Iceberg table that was current at `millis` the current one. Returns `None` if
-    /// there was none, if it has expired, or if it has other columns.
+    /// Returns the Unix time by which this version was committed, by the store's clock, if the format has commits.
+    pub async fn find_commit_time_ms(&self) -> Result<Option<i64>> {
+        match &self.format {
+            Format::Iceberg(metadata, manifests) => {
+                manifests.find_commit_time_ms(metadata).await.map(Some)
+            }
+            Format::Other(source, _) => Ok(source.find_commit_time_ms()),
+        }
+    }
+
+    /// Returns the time of the commit that superseded `earlier`, if both are versions of one Iceberg table.
+    pub async fn find_next_commit_time_ms(&self, earlier: &Self) -> Result<Option<i64>> {
+        match (&self.format, &earlier.format) {
+            (Format::Iceberg(metadata, manifests), Format::Iceberg(earlier, _)) => {
+                manifests.find_next_commit_time_ms(metadata, earlier).await
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Makes the version that was current at `millis`, before this one's commit, the current one. Returns
+    /// `None` if there was none, if it is unknown or has expired, or if it has other columns.
     pub async fn rewind_to(self, millis: i64) -> Result<Option<Self>> {
-        let Format::Iceberg(metadata, manifests) = &self.format else { return Ok(None) };
-        let version = manifests.find_version_with_current_schema(metadata, millis).await?;
+        let version = match &self.format {
+            Format::Iceberg(metadata, manifests) => {
+                manifests.find_version_with_current_schema(metadata, millis).await?
+            }
+            Format::Other(source, _) => {
+                source.clone().find_version_with_current_schema(millis).await?
+            }
+        };
         Ok(version.map(|default_version| Self { default_version, ..self }))
     }
 

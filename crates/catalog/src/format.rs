@@ -92,6 +92,11 @@ pub(crate) trait TableFormat: Any + Send + Sync {
         Ok(())
     }
 
+    /// Like [`Self::compute_digest`], but also for the files of [`Self::pin_all_files`].
+    async fn compute_file_digest(&self) -> Option<u128> {
+        self.compute_digest()
+    }
+
     /// Adds the files that may match the filters of `plan`.
     async fn plan_scan(&self, plan: &mut ScanPlan) -> Result<()>;
 }
@@ -122,6 +127,19 @@ pub(crate) trait TableSource: Send + Sync {
     /// Returns the columns of earlier schemas, if a column may have had another name in them.
     async fn list_earlier_columns(self: Arc<Self>) -> Result<Vec<ColumnIds>> {
         Ok(Vec::new())
+    }
+
+    /// See [`crate::TableVersions::find_commit_time_ms`].
+    fn find_commit_time_ms(&self) -> Option<i64> {
+        None
+    }
+
+    /// See [`crate::TableVersions::rewind_to`].
+    async fn find_version_with_current_schema(
+        self: Arc<Self>,
+        _millis: i64,
+    ) -> Result<Option<TableVersion>> {
+        Ok(None)
     }
 
     /// Returns `None` if the format has no history.

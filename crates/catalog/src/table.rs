@@ -54,6 +54,11 @@ impl Table {
         (&*self.format as &dyn Any).downcast_ref()
     }
 
+    /// Returns the [`ScanSpec::table_name`] of its scans.
+    pub fn get_name(&self) -> &str {
+        &self.name
+    }
+
     /// Returns the ID of the pinned Iceberg snapshot or Delta version, if there is one.
     pub fn get_snapshot_id(&self) -> Option<i64> {
         self.format.get_snapshot_id()

@@ -56,6 +56,9 @@ pub enum TableKind {
     Metadata,
     /// The node computes its rows. It is listed to every user.
     Virtual,
+    /// It stands for the tables of a namespace that the node may not list, and has no name. Only a
+    /// [`MetadataSource`] returns it.
+    Unlisted,
 }
 
 impl TableEntry {
@@ -88,7 +91,7 @@ impl TableEntry {
 /// Returns the write by which the transaction of `session` has created or dropped a table.
 fn find_staged_definition(session: &Session) -> Option<&StagedWrite> {
     let staged = session.get_staged_write();
-    staged.filter(|it| it.phase == StagedPhase::Open && !matches!(it.kind, StagedKind::Append))
+    staged.filter(|it| it.phase == StagedPhase::Open && it.kind.discards_table())
 }
 
 /// The tables that queries can read, whatever the user. The default `catalog` is `None`.
@@ -132,6 +135,8 @@ pub struct CatalogResult {
     pub rows: RecordBatch,
     /// The changes that the caller must apply to the session, in order.
     pub setting_changes: Vec<SettingChange>,
+    /// A message for each table or namespace that the rows may lack, with the cause.
+    pub omissions: Vec<String>,
 }
 
 impl CatalogResult {
@@ -215,11 +220,24 @@ impl SystemCatalog {
 
     /// Returns the tables that the user of `session` may read in its catalog, in order.
     pub async fn list_tables(&self, session: &Session) -> Result<Vec<TableEntry>> {
+        self.collect_tables(session, &mut Vec::new()).await
+    }
+
+    /// Like [`Self::list_tables`]. It adds to `omissions`, as [`CatalogResult`] has them.
+    pub(crate) async fn collect_tables(
+        &self,
+        session: &Session,
+        omissions: &mut Vec<String>,
+    ) -> Result<Vec<TableEntry>> {
         let (catalog, grants) = (session.get_catalog(), session.get_grants());
         let mut tables = match grants.can_list_catalog(catalog) {
             true => self.source.list_tables(catalog).await?,
             false => Vec::new(),
         };
+        let unlisted = tables.extract_if(.., |it| it.kind == TableKind::Unlisted);
+        omissions.extend(unlisted.filter(|it| grants.can_list_namespace(&it.qualify_namespace())).map(|it| {
+            format!("the tables of schema {:?} are omitted, because the catalog forbids their listing", it.namespace)
+        }));
         if let Some(staged) = find_staged_definition(session) {
             let (staged_catalog, namespace) = split_namespace(&staged.namespace);
             tables.retain(|table| !table.is_staged(staged));
@@ -252,12 +270,13 @@ impl SystemCatalog {
     ///
     /// A table that was dropped has no columns. Unless the client asked for only that table
     /// (`is_named`), neither has one that is forbidden or corrupt, or needs an unsupported feature, so
-    /// that it does not hide the others.
+    /// that it does not hide the others. `omissions` gets a message for each of those.
     pub async fn load_schemas(
         &self,
         session: &Session,
         tables: Vec<TableEntry>,
         is_named: bool,
+        omissions: &mut Vec<String>,
     ) -> Result<Vec<SchemaRef>> {
         let find_schema = |name| {
             ready(Ok(session.find_temporary_object(name).map(|it| it.schema.clone()))).boxed()
@@ -268,7 +287,7 @@ impl SystemCatalog {
             _ => self.source.load_schema(table),
         });
         let loads = tables.iter().zip(loads).collect();
-        let schemas = self.collect_details(loads, is_named).await?.into_iter();
+        let schemas = self.collect_details(loads, is_named, omissions).await?.into_iter();
         Ok(schemas.map(|schema| schema.unwrap_or_else(|| Arc::new(Schema::empty()))).collect())
     }
 
@@ -277,6 +296,7 @@ impl SystemCatalog {
         &self,
         session: &Session,
         views: Vec<&TableEntry>,
+        omissions: &mut Vec<String>,
     ) -> Result<Vec<Option<String>>> {
         let find_text = |name| Some(session.find_temporary_object(name)?.get_view()?.sql.clone());
         let loads = views.iter().map(|view| match view.is_temporary() {
@@ -284,7 +304,7 @@ impl SystemCatalog {
             false => self.source.load_view_text(view),
         });
         let loads = views.iter().copied().zip(loads).collect();
-        self.collect_details(loads, false).await
+        self.collect_details(loads, false, omissions).await
     }
 
     /// Returns the result of each of `loads`, or `None` after an error that describes only its table.
@@ -293,6 +313,7 @@ impl SystemCatalog {
         &self,
         loads: Vec<(&TableEntry, DetailLoad<'_, T>)>,
         is_named: bool,
+        omissions: &mut Vec<String>,
     ) -> Result<Vec<Option<T>>> {
         use ErrorKind::{
             Corrupt, LimitExceeded, MissingFile, PermissionDenied, UndefinedTable, Unsupported,
@@ -315,8 +336,14 @@ impl SystemCatalog {
             details.push(match result {
                 Err(error) if table_error_kinds.contains(&error.kind) => {
                     tracing::debug!(%error, "a table is listed without its details");
+                    let TableEntry { catalog, namespace, name, .. } = tables[details.len()];
                     if error.kind == PermissionDenied {
-                        denying_catalogs.insert(tables[details.len()].catalog.as_deref());
+                        denying_catalogs.insert(catalog.as_deref());
+                    }
+                    if error.kind != UndefinedTable {
+                        omissions.push(format!(
+                            "the definition of \"{namespace}.{name}\" is omitted: {error}"
+                        ));
                     }
                     None
                 }
@@ -364,7 +391,9 @@ impl SystemCatalog {
         let parameters = parameters.into_iter().map(Some).collect();
         self.compile_query(session, query, parameters, process_id, |compiled, context| {
             let rows = compiled.run()?;
-            Ok(CatalogResult { rows, setting_changes: context.setting_changes.take() })
+            let (setting_changes, omissions) =
+                (context.setting_changes.take(), context.omissions.take());
+            Ok(CatalogResult { rows, setting_changes, omissions })
         })
         .await
     }

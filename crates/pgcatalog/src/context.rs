@@ -39,6 +39,8 @@ pub(crate) struct Context {
     pub(crate) session: Session,
     pub(crate) process_id: Option<i32>,
     pub(crate) setting_changes: RefCell<Vec<SettingChange>>,
+    /// See [`crate::CatalogResult::omissions`].
+    pub(crate) omissions: RefCell<Vec<String>>,
     /// The session after `setting_changes`.
     pub(crate) changed_session: RefCell<Session>,
     catalog: Arc<SystemCatalog>,
@@ -90,6 +92,7 @@ impl Context {
             session,
             process_id,
             setting_changes: RefCell::default(),
+            omissions: RefCell::default(),
             catalog,
             constants,
             attempt,
@@ -138,7 +141,9 @@ impl Context {
         let tables = self.tables.get_or_init(|| {
             let system_tables =
                 DEFINITIONS.iter().map(|it| TableEntry::create_virtual(&it.namespace, &it.name));
-            let mut lake_tables = self.wait_for(self.catalog.list_tables(&self.session))?;
+            let mut lake_tables = self.wait_for(
+                self.catalog.collect_tables(&self.session, &mut self.omissions.borrow_mut()),
+            )?;
             lake_tables
                 .retain(|table| ![PG_CATALOG, INFORMATION_SCHEMA].contains(&&*table.namespace));
             let mut tables = Tables::default();
@@ -179,7 +184,11 @@ impl Context {
         let tables = self.get_tables()?;
         let views = oids.filter_map(|oid| Some((oid, tables.get_table(oid)?)));
         let (oids, views): (Vec<_>, _) = views.filter(|(_, it)| it.kind == TableKind::View).unzip();
-        let texts = self.wait_for(self.catalog.load_view_texts(&self.session, views))?;
+        let texts = self.wait_for(self.catalog.load_view_texts(
+            &self.session,
+            views,
+            &mut self.omissions.borrow_mut(),
+        ))?;
         Ok(oids.into_iter().zip(texts).filter_map(|(oid, text)| Some((oid, text?))).collect())
     }
 
@@ -199,8 +208,12 @@ impl Context {
         }
         let is_named = matches!((&missing_tables[..], &missing_oids[..]), ([table], [oid])
             if self.constants.names_table(&table.name, *oid));
-        let loaded =
-            self.wait_for(self.catalog.load_schemas(&self.session, missing_tables, is_named))?;
+        let loaded = self.wait_for(self.catalog.load_schemas(
+            &self.session,
+            missing_tables,
+            is_named,
+            &mut self.omissions.borrow_mut(),
+        ))?;
         schemas.extend(missing_oids.into_iter().zip(loaded));
         Ok(())
     }

@@ -331,7 +331,8 @@ impl TrinoTable {
         let tables = entries.iter().filter_map(|entry| entry.table.as_deref()).collect_vec();
         match self.definition.2 {
             RowKind::View => {
-                let texts = self.catalog.load_view_texts(&self.session, tables).await?;
+                let texts =
+                    self.catalog.load_view_texts(&self.session, tables, &mut Vec::new()).await?;
                 entries.iter_mut().zip(texts).for_each(|(entry, text)| entry.view_text = text);
                 Ok(entries)
             }
@@ -342,6 +343,7 @@ impl TrinoTable {
                         &self.session,
                         tables.iter().copied().cloned().collect(),
                         tables.len() == 1,
+                        &mut Vec::new(),
                     )
                     .await?;
                 let mut columns = Vec::new();

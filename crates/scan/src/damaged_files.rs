@@ -4,10 +4,18 @@
 //! one that failed may have been decoded to wrong values, and cached, at any node. So each time that
 //! a file proves corrupt it gets a new *epoch*, which nodes exchange. The epoch is part of the file's
 //! cache key, and planning adds it to the file's generation, and so to the keys of all derived results.
+//!
+//! Wrong values may also be read after the last error. So each query of the file's table asks the store for the
+//! file's *version*, which a restoration changes, and planning adds that to the generation too.
 
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures::{StreamExt, stream};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use shoal_core::{Error, ErrorKind};
+use shoal_storage::Storage;
 use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -17,10 +25,20 @@ use crate::{DeleteFile, Deletes, ScanContext, ScanSpec, Split};
 /// The hash of each damaged file's URL, and its epoch.
 pub type FileEpochs = Vec<(u128, u64)>;
 
+/// The table and the URL of each damaged file for which those are known.
+pub type FileLocations = Vec<(Arc<str>, Arc<str>)>;
+
+const MAX_CONCURRENT_CHECKS: usize = 32;
+
+/// By URL, a hash of what the store last said about a file, and the start of that request.
+type FileVersions = FxHashMap<Arc<str>, Option<(u64, Instant)>>;
+
 /// The files that have proved corrupt at any node of the cluster.
 #[derive(Default)]
 pub struct DamagedFiles {
     epochs: RwLock<FxHashMap<u128, u64>>,
+    /// By table.
+    versions: RwLock<FxHashMap<Arc<str>, FileVersions>>,
     detections: watch::Sender<()>,
 }
 
@@ -30,10 +48,58 @@ impl DamagedFiles {
         self.epochs.read().iter().map(|(&url_hash, &epoch)| (url_hash, epoch)).collect()
     }
 
-    /// Returns a digest that each new epoch changes, for results that are reused before their files are known.
-    pub fn compute_digest(&self) -> u128 {
+    /// Returns what another node passes to [`ScanContext::merge_locations`].
+    pub fn list_locations(&self) -> FileLocations {
+        let versions = self.versions.read();
+        versions
+            .iter()
+            .flat_map(|(table, files)| files.keys().map(|url| (table.clone(), url.clone())))
+            .collect()
+    }
+
+    /// Makes [`Self::check_versions`] of `table_name` include the file at `url`. Returns its last known version.
+    fn add_location(&self, table_name: Arc<str>, url: Arc<str>) -> u64 {
+        self.versions
+            .write()
+            .entry(table_name)
+            .or_default()
+            .entry(url)
+            .or_default()
+            .map_or(0, |it| it.0)
+    }
+
+    /// Asks `storage` for the version of each damaged file of the table.
+    pub async fn check_versions(&self, table_name: &str, storage: &Storage) {
+        let list_urls = |files: &FileVersions| Vec::from_iter(files.keys().cloned());
+        let Some(urls) = self.versions.read().get(table_name).map(list_urls) else { return };
+        let storage = &storage.for_table(Some(table_name.into()));
+        let check_version = |url: Arc<str>| async move {
+            let started_at = Instant::now();
+            let hash = match storage.head_optional(&url).await {
+                Ok(object) => compute_hash(object.map(|it| (it.e_tag, it.last_modified))),
+                // Nothing that was cached is used.
+                Err(_) => compute_hash(started_at),
+            };
+            let mut versions = self.versions.write();
+            let version = versions.get_mut(table_name).and_then(|it| it.get_mut(&url));
+            if let Some(version) = version.filter(|it| it.is_none_or(|it| it.1 < started_at)) {
+                *version = Some((hash as u64, started_at));
+            }
+        };
+        Box::pin(stream::iter(urls).for_each_concurrent(MAX_CONCURRENT_CHECKS, check_version))
+            .await;
+    }
+
+    /// Returns a digest that each new epoch changes, as does each new version of a file of the table, for
+    /// results that are reused before their files are known.
+    pub fn compute_digest(&self, table_name: &str) -> u128 {
+        let versions = self
+            .versions
+            .read()
+            .get(table_name)
+            .map_or(0, |files| files.values().flatten().map(|it| u128::from(it.0)).sum());
         let hash_epoch = |(&url_hash, &epoch): (&u128, &u64)| url_hash.wrapping_mul(epoch.into());
-        self.epochs.read().iter().map(hash_epoch).fold(0, u128::wrapping_add)
+        self.epochs.read().iter().map(hash_epoch).fold(versions, u128::wrapping_add)
     }
 
     pub(crate) fn has_file(&self, url: &str) -> bool {
@@ -45,14 +111,18 @@ impl DamagedFiles {
         self.detections.subscribe()
     }
 
-    /// Adds its epoch to the generation of each data and delete file of a scan that is being planned.
+    /// Adds its epoch and its version to the generation of each data and delete file of a scan that is being planned.
     pub fn apply_epochs(&self, spec: &mut ScanSpec, splits: &mut [Split]) {
         let epochs = self.epochs.read().clone();
         if epochs.is_empty() {
             return;
         }
+        let table_name = Arc::<str>::from(&*spec.table_name);
         let apply_epoch = |url: &str, generation: &mut u64| {
-            *generation = generation.wrapping_add(*epochs.get(&hash_url(url)).unwrap_or(&0));
+            if let Some(&epoch) = epochs.get(&hash_url(url)) {
+                let version = self.add_location(table_name.clone(), url.into());
+                *generation = generation.wrapping_add(epoch).wrapping_add(version);
+            }
         };
         let update_file = |file: &mut DeleteFile| apply_epoch(&file.url, &mut file.generation);
         spec.delete_groups.iter_mut().flat_map(|group| &mut group.files).for_each(update_file);
@@ -75,6 +145,13 @@ impl ScanContext {
         }
     }
 
+    /// Adds the result of a peer's [`DamagedFiles::list_locations`].
+    pub fn merge_locations(&self, locations: FileLocations) {
+        for (table_name, url) in locations {
+            self.damaged_files.add_location(table_name, url);
+        }
+    }
+
     /// Returns the key of the cache entries for the file of `split`.
     pub(crate) fn get_file_key(&self, split: &Split) -> FileKey {
         let (key, url_hash) = (FileKey::new(split), hash_url(&split.url));
@@ -89,6 +166,9 @@ impl ScanContext {
     pub(crate) fn abandon_if_corrupt(&self, split: &Split, error: &Error) {
         if error.kind == ErrorKind::Corrupt {
             self.update_epoch(hash_url(&split.url), |epoch| epoch.wrapping_add(1));
+            if let Some(table_name) = split.table_name.clone() {
+                self.damaged_files.add_location(table_name, split.url.clone());
+            }
             self.damaged_files.detections.send_replace(());
         }
     }

@@ -90,7 +90,7 @@ mod zstd_pages;
 pub use constant::Constant;
 pub use context::{FileSummary, ScanContext};
 pub use conversion::convert_primitive;
-pub use damaged_files::{DamagedFiles, FileEpochs};
+pub use damaged_files::{DamagedFiles, FileEpochs, FileLocations};
 pub use deletes::{
     DeleteFile, DeleteGroup, Deletes, contains_uuid, find_uuid, get_url_suffix, is_same_data_file,
 };

@@ -53,8 +53,13 @@ pub trait WriteService: Send + Sync {
     ) -> Result<(TemporaryObjects, u64)>;
 
     /// Checks the write of `request` to a catalog, and returns the session's objects with it as their
-    /// [`StagedWrite`](shoal_sql::StagedWrite), which has none of its rows yet.
-    async fn stage_write(&self, request: QueryRequest) -> Result<TemporaryObjects>;
+    /// [`StagedWrite`](shoal_sql::StagedWrite), which has none of its rows yet. `is_batched` is
+    /// false in a transaction block.
+    async fn stage_write(
+        &self,
+        request: QueryRequest,
+        is_batched: bool,
+    ) -> Result<TemporaryObjects>;
 
     /// Returns those names of [`Session::list_shadowing_names`] that a table or view has.
     async fn find_shadowed_names(&self, request: QueryRequest) -> Result<BTreeSet<String>>;

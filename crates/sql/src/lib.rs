@@ -39,12 +39,12 @@ pub use pinning::resolve_policy_sources;
 pub use planner::{Description, JSONB_PARAMETER_TYPE, PlannedQuery, SqlPlanner};
 pub use scalar::{LiteralParser, ScalarExpression, TextConverter, compute_comparison_key};
 pub use session::{
-    PinnedObjects, ReadTime, SERVER_VERSION, Session, Setting, StartTimes, TimeZone,
+    BatchedChanges, CHANGE_LOG_TABLE, NET_CHANGES_TABLE, STAGED_TABLE, StagedKind, StagedPhase,
+    StagedWrite, TEMPORARY_NAMESPACE, TableState, TemporaryContents, TemporaryObject,
+    TemporaryObjects, TemporaryTable, TemporaryView, TransactionModes, UPLOAD_TABLE, WriteEffect,
 };
 pub use session::{
-    STAGED_TABLE, StagedKind, StagedPhase, StagedWrite, TEMPORARY_NAMESPACE, TableState,
-    TemporaryContents, TemporaryObject, TemporaryObjects, TemporaryTable, TemporaryView,
-    TransactionModes, UPLOAD_TABLE, WriteEffect,
+    PinnedObjects, ReadTime, SERVER_VERSION, Session, Setting, StartTimes, TimeZone,
 };
 pub use shoal_functions::error::convert_error;
 pub use shoal_functions::interval_fields::IntervalFields;

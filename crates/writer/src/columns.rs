@@ -100,20 +100,31 @@ pub(crate) fn map_columns(
     write: &Write,
     dialect: Dialect,
 ) -> Result<SchemaRef> {
+    if write.changes_rows() {
+        let is_merge = write.get_command() == "MERGE";
+        layout.row_changes = Some(RowChanges { is_merge, read_snapshot_id: None });
+    }
+    let (clauses, inputs) = map_clauses(fields, write, dialect)?;
+    layout.clauses = clauses;
+    Ok(inputs)
+}
+
+/// Returns the clauses of `write` to a table with the input columns `fields`, and the columns of its query.
+pub(crate) fn map_clauses(
+    fields: &Fields,
+    write: &Write,
+    dialect: Dialect,
+) -> Result<(Vec<RowClause>, SchemaRef)> {
     let leading_fields: [_; LEADING_COLUMN_COUNT] =
         [DataType::Utf8View, DataType::Int64, DataType::Int32]
             .map(|it| Arc::new(Field::new("", it, true)));
     let value_count = if write.columns.is_empty() { fields.len() } else { write.columns.len() };
     let insertion = [SqlClause::Insert { columns: write.columns.clone(), value_count }];
     let (mut inputs, clauses) = match &write.action {
-        WriteAction::ChangeRows { command, clauses } => {
-            layout.row_changes =
-                Some(RowChanges { is_merge: *command == "MERGE", read_snapshot_id: None });
-            (leading_fields.to_vec(), &clauses[..])
-        }
+        WriteAction::ChangeRows { clauses, .. } => (leading_fields.to_vec(), &clauses[..]),
         _ => (Vec::new(), &insertion[..]),
     };
-    layout.clauses.clear();
+    let mut row_clauses = Vec::new();
     for clause in clauses {
         let indices = match clause {
             SqlClause::Delete => None,
@@ -140,15 +151,14 @@ pub(crate) fn map_columns(
             }
             sources
         };
-        layout.clauses.push(RowClause {
+        row_clauses.push(RowClause {
             removes_row: !matches!(clause, SqlClause::Insert { .. }),
             sources: indices.map(assign_inputs),
         });
     }
     // An update keeps the other columns of its row.
     let first_old_value = inputs.len();
-    for sources in
-        layout.clauses.iter_mut().filter(|it| it.removes_row).flat_map(|it| &mut it.sources)
+    for sources in row_clauses.iter_mut().filter(|it| it.removes_row).flat_map(|it| &mut it.sources)
     {
         sources
             .iter_mut()
@@ -158,7 +168,7 @@ pub(crate) fn map_columns(
             inputs.extend(fields.iter().cloned());
         }
     }
-    Ok(Arc::new(Schema::new(inputs)))
+    Ok((row_clauses, Arc::new(Schema::new(inputs))))
 }
 
 /// Returns the index of each of `names` in `fields`. Trino's names ignore case.

@@ -53,8 +53,8 @@ use tokio::sync::watch;
 pub use operators::create_result_schema;
 pub use planning::{PreparedWrite, SourceColumns};
 pub use temporary::{
-    InsertionShape, RowSource, SavedRows, SavedTable, apply_temporary_write, define_columns,
-    limit_inline_rows, remove_computed_scales,
+    BatchedRows, BatchedTable, ChangeShape, InsertionShape, RowSource, SavedRows, SavedTable,
+    apply_temporary_write, define_columns, limit_inline_rows, remove_computed_scales,
 };
 
 /// How far a correct clock can be ahead of the estimate of the store's, which counts whole seconds.

@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::data_files::{DataFileWriter, RowShaper};
 use crate::partition_order::write_files;
 use crate::partitions::wrap_error;
-use crate::temporary::{read_saved_rows, shape_rows};
+use crate::temporary::{log_changes, read_saved_rows, shape_rows};
 use crate::written_files::DataFile;
 use crate::{Writer, report_encoding_error};
 
@@ -78,6 +78,7 @@ impl Writer {
             || serde_json::from_slice::<WritePlan>(&operator.plan).map_err(report_encoding_error);
         let columns = match operator.phase {
             WritePhase::ShapeRows => return shape_rows(&operator.plan, input, schema),
+            WritePhase::LogChanges => return log_changes(&operator.plan, input, schema),
             WritePhase::ReadSavedRows => {
                 return read_saved_rows(self, &operator.plan, input, schema);
             }

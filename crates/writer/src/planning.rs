@@ -26,6 +26,7 @@ use crate::data_files::RowShaper;
 use crate::partition_specs::list_partition_fields;
 use crate::schemas::{SchemaBuilder, parse_fields};
 use crate::staged_targets::{check_staged_base, describe_table_state, require_staged_snapshot};
+use crate::temporary::create_log_schema;
 use crate::view_versions::create_view_version;
 use crate::{
     Writer, create_result_schema, create_unsupported_error, list_items, report_encoding_error,
@@ -98,6 +99,13 @@ impl PreparedWrite {
     pub fn get_changed_table(&self) -> Option<(String, String)> {
         let WritePlan { namespace, name, change, .. } = &self.plan;
         (!matches!(change, Change::Nothing)).then(|| (namespace.clone(), name.clone()))
+    }
+
+    /// Returns the columns of the [`shoal_sql::CHANGE_LOG_TABLE`] of its table.
+    pub fn create_log_schema(&self) -> Result<SchemaRef> {
+        let layout =
+            self.plan.layout.as_ref().ok_or_else(|| Error::internal("the write has no rows"))?;
+        Ok(create_log_schema(&parse_fields(&layout.schema)?))
     }
 
     /// Returns what the query's header records.

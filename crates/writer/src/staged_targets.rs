@@ -3,7 +3,7 @@
 use shoal_catalog::StoredObject;
 use shoal_commit::Change;
 use shoal_core::{Error, ErrorKind, Result, format_table_name};
-use shoal_sql::{OnConflict, Session, StagedKind, TableState, Write, WriteAction};
+use shoal_sql::{OnConflict, Session, TableState, Write, WriteAction};
 
 const SNAPSHOT_KEY: &str = "current-snapshot-id";
 
@@ -37,7 +37,7 @@ pub(crate) fn check_staged_base(
         (Some(base), Some(it)) if base.uuid != it.uuid => "given its name to another table",
         (Some(base), Some(it)) if base.schema_id != it.schema_id => "changed its columns",
         (Some(base), Some(it))
-            if base.snapshot_id != it.snapshot_id && !matches!(staged.kind, StagedKind::Append) =>
+            if base.snapshot_id != it.snapshot_id && staged.kind.discards_table() =>
         {
             "changed its rows"
         }

@@ -468,8 +468,9 @@ def test_unreadable_tables_are_refused_by_name(hive):
     assert hive.run_query("SELECT * FROM db.mixed WHERE n = 1") == []
     sql = "SELECT table_name FROM information_schema.columns WHERE table_schema = 'db'"
     assert ("unions",) in hive.run_query(sql)
-    with pytest.raises(psycopg.errors.FeatureNotSupported, match="ORC"):
-        hive.run_query(f"{sql} AND table_name = 'orc_table'")
+    assert ("orc_table",) in hive.run_query(sql)
+    sql = sql.replace("SELECT table_name", "SELECT column_name, data_type")
+    assert hive.run_query(f"{sql} AND table_name = 'orc_table'") == [("id", "integer")]
     assert {("orc_table",), ("hive_view",)} < set(hive.run_query("SHOW TABLES FROM db"))
 
 

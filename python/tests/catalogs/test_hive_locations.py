@@ -91,7 +91,7 @@ def server(binary_directory, stand_in, tmp_path_factory) -> Iterator[Glue]:
         LocalNodes(binary_directory, tmp_path_factory.mktemp("nodes")) as nodes,
     ):
         nodes.catalog_url = "glue://"
-        grant = 'tables = ["db.t"]'
+        grant = 'tables = ["db.t", "db.u"]'
         nodes.write_users(analyst=grant, tenant=grant + ', row_filters = { "db.t" = "part = 0" }')
         environment = stand_in.get_environment() | {"AWS_ENDPOINT_URL_GLUE": url}
         glue.node = nodes.start_node(environment=environment)
@@ -199,6 +199,21 @@ def test_partitioned_streaming_sink_is_refused(glue):
     glue.write_file("_spark_metadata/0", 0)
     with pytest.raises(FeatureNotSupported, match="streaming sink"):
         glue.list_ids()
+
+
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_repeatable_read_finds_a_further_table_unchanged_or_fails(glue, is_changed):
+    """The mock has its table under any name."""
+    glue.write_partitions(2)
+    begin, sql = "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE db.t", "SELECT count(*) FROM db.u"
+    with connect_postgres(glue.node) as connection:
+        connection.execute(begin)
+        if is_changed:
+            glue.define_table(parts=[0])
+            with pytest.raises(SerializationFailure, match="repeat the transaction"):
+                connection.execute(sql)
+            connection.execute(f"ROLLBACK; {begin}")
+        assert connection.execute(sql).fetchall() == [(1 if is_changed else 2,)]
 
 
 def test_repeatable_read_keeps_the_partitions_that_it_has_not_read(glue):

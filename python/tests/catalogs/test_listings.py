@@ -44,6 +44,18 @@ def test_unreadable_table_does_not_hide_another_named_one(damaged):
     assert ("intact",) in damaged.run_query(sql)
 
 
+def test_warning_names_the_table_whose_columns_are_omitted(damaged):
+    notices = []
+    damaged.connection.add_notice_handler(
+        lambda it: notices.append((it.severity, it.message_primary))
+    )
+    assert damaged.run_query(COLUMNS_SQL) == [("intact",)]
+    ((severity, message),) = notices
+    assert severity == "WARNING"
+    assert '"damaged.broken"' in message
+    assert "broken/a.parquet" in message
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K26: the table has no columns")
 def test_columns_of_all_tables_omit_none_silently(damaged):
     with suppress(DataCorrupted):

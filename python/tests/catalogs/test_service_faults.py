@@ -26,7 +26,7 @@ from catalogs.test_catalogs import Lake, create_command
 from support.catalog_servers import CatalogServer, run_sqlite, run_vending_rest
 from support.certificates import create_certificate
 from support.http_mocks import run_http_server, run_s3_proxy
-from support.local_nodes import make_distinct
+from support.local_nodes import connect_postgres, make_distinct
 from support.nodes import LOG_NAME, TIMEOUT_SECONDS, get_metric, run_node, wait_until
 
 CLIENT_COUNT = 4
@@ -99,7 +99,11 @@ def test_forbidden_namespace_has_no_tables(start_lake, catalog):
     catalog.rest_server.intercept_request = {"hidden": ({}, 403)}.get
 
     sql = "SELECT table_name FROM information_schema.columns WHERE table_schema IN ('db', 'hidden')"
-    assert lake.run_query(sql) == [("t",)]
+    with connect_postgres(lake.nodes[0]) as connection:
+        warnings = []
+        connection.add_notice_handler(lambda it: warnings.append(it.message_primary))
+        assert connection.execute(sql).fetchall() == [("t",)]
+    assert ['schema "hidden"' in it for it in warnings] == [True]
     with pytest.raises(psycopg.errors.InsufficientPrivilege):
         lake.list_ids("hidden.u")
 

@@ -3,6 +3,7 @@
 import os
 import signal
 from collections.abc import Iterator
+from contextlib import ExitStack
 
 import psycopg
 import pytest
@@ -159,6 +160,22 @@ def test_outage_fails_the_statements_of_a_session_and_keeps_it_open(nodes, serve
         for _ in range(2):
             with pytest.raises(psycopg.errors.IoError, match="LDAP"):
                 session.execute(SQL)
+
+
+def test_outage_does_not_keep_a_transaction_open(nodes, server):
+    node = start_node(nodes, server["ldaps"], server["certificate"])
+    cases = [(sql, is_extended) for sql in ("COMMIT", "ROLLBACK") for is_extended in (False, True)]
+    with ExitStack() as stack:
+        sessions = [stack.enter_context(open_session(node, "bob", "bob-secret")) for _ in cases]
+        for session in sessions:
+            session.execute(f"BEGIN; {SQL}")
+        server["process"].kill()
+        server["process"].wait()
+        forget_logins(node)
+        for session, (sql, is_extended) in zip(sessions, cases, strict=True):
+            assert session.execute(sql, binary=is_extended).statusmessage == sql
+            with pytest.raises(psycopg.errors.IoError, match="LDAP"):
+                session.execute(f"COMMIT; {SQL}")
 
 
 @requires_chromium

@@ -1,5 +1,6 @@
 """What a manifest's counts, sizes and bounds prove, and the faults that leave no trace."""
 
+import shutil
 import struct
 import uuid
 from contextlib import contextmanager, suppress
@@ -10,7 +11,12 @@ import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from psycopg.errors import DataCorrupted, FeatureNotSupported, InvalidParameterValue
+from psycopg.errors import (
+    DataCorrupted,
+    FeatureNotSupported,
+    InvalidParameterValue,
+    SerializationFailure,
+)
 from pyiceberg.io.pyarrow import parquet_file_to_data_file
 
 from shoal_check.cluster import run_cluster
@@ -128,6 +134,25 @@ def test_half_of_a_write_to_a_directory_is_not_read(warehouse):
     warehouse.write_file("db/unmarked/old.parquet", {"n": [1]})
     warehouse.write_file("db/unmarked/new-0.parquet", {"n": [2]})
     assert_rows_or_refusal(warehouse, "SELECT sum(n) FROM db.unmarked", [(1,)])
+
+
+def test_half_of_a_dynamic_overwrite_of_a_directory_is_not_read(warehouse):
+    job_id, directory = uuid.uuid4(), warehouse.directory / "db/dynamic"
+    staging, sql = f".spark-staging-{job_id}", "SELECT sum(n) FROM db.dynamic"
+    for part in range(2):
+        warehouse.write_file(f"db/dynamic/p={part}/old.parquet", {"n": [1]})
+        warehouse.write_file(f"db/dynamic/{staging}/p={part}/part-0-{job_id}.parquet", {"n": [10]})
+
+    def copy_partition(name: str) -> None:
+        shutil.rmtree(directory / name)
+        shutil.copytree(directory / staging / name, directory / name)
+
+    assert warehouse.run_query(sql) == [(2,)]
+    copy_partition("p=0")
+    with pytest.raises(SerializationFailure, match="INSERT OVERWRITE"):
+        warehouse.run_query(sql)
+    copy_partition("p=1")
+    assert warehouse.run_query(sql) == [(20,)]
 
 
 @mark_known_bug("WRONG-86: a running job has the same files", FeatureNotSupported)

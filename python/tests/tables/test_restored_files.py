@@ -10,7 +10,7 @@ from psycopg.errors import DataCorrupted
 
 from shoal_tpch.warehouse import create_catalog
 from support.local_nodes import LocalNodes, run_query
-from support.nodes import get_metric
+from support.nodes import get_metric, wait_until
 
 SQL = "SELECT sum(amount) FROM db.t"
 AMOUNT, DAMAGED_AMOUNT = 0x1111111111111111, 0x1212121212121212
@@ -70,13 +70,29 @@ def test_reused_answer_follows_a_restored_file(binary_directory, tmp_path, argum
         assert get_metric(node, metric) > reuse_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restoration starts no epoch")
-def test_value_that_was_read_after_the_error_follows_a_restored_file(binary_directory, tmp_path):
+@pytest.mark.parametrize("switches", [[], ["--test-switch=force-incremental,no-query-sharing"]])
+def test_value_that_was_read_after_the_error_follows_a_restored_file(
+    binary_directory, tmp_path, switches
+):
     with LocalNodes(binary_directory, tmp_path) as nodes:
         path = create_table(nodes)
-        backup, node = damage_file(path), nodes.start_node()
+        backup, node = damage_file(path), nodes.start_node(*switches)
         with pytest.raises(DataCorrupted):
             run_query(node, "SELECT note FROM db.t")
-        run_query(node, SQL)
+        assert [run_query(node, SQL) for _ in range(4)] == [[(DAMAGED_AMOUNT,)]] * 4
         path.write_bytes(backup)
         assert run_query(node, SQL) == [(AMOUNT,)]
+
+
+def test_peer_that_met_no_error_follows_a_restored_file(binary_directory, tmp_path):
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        path = create_table(nodes)
+        backup, first, second = damage_file(path), nodes.start_node(), nodes.start_node()
+        wait_until(lambda: get_metric(first, "shoal_cluster_members") == 2)
+        with pytest.raises(DataCorrupted):
+            run_query(first, "SELECT note FROM db.t")
+        assert [run_query(first, SQL) for _ in range(4)] == [[(DAMAGED_AMOUNT,)]] * 4
+        path.write_bytes(backup)
+        # The news of the damage is asynchronous.
+        wait_until(lambda: run_query(second, SQL) == [(AMOUNT,)])
+        assert run_query(first, SQL) == [(AMOUNT,)]

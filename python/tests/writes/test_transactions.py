@@ -1,6 +1,9 @@
 """A transaction writes the table that it found, and its modes hold in every protocol."""
 
 import itertools
+import sqlite3
+import time
+from contextlib import closing
 
 import psycopg
 import pyarrow as pa
@@ -187,9 +190,6 @@ def test_pipeline_runs_any_sequence_of_writes(writer, connection, table):
         writer.execute(f"DELETE FROM {table}; SELECT 1 / 0")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="each UPDATE of a batch commits by itself"
-)
 def test_failed_batch_of_updates_changes_nothing(connection, table):
     with pytest.raises(errors.DivisionByZero):
         connection.cursor().executemany(f"UPDATE {table} SET id = 100 / %s", [[25], [0]])
@@ -338,7 +338,6 @@ def test_repeatable_read_advances_until_a_table_that_it_has_read_changes(writer,
     assert find_sqlstate(writer, f"TABLE {fourth}") == "40001"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the commit is dated too early")
 def test_repeatable_read_hides_a_commit_that_was_prepared_earlier(
     cluster, writer, connection, table
 ):
@@ -348,6 +347,47 @@ def test_repeatable_read_hides_a_commit_that_was_prepared_earlier(
         transaction.append(pa.table({"id": pa.array([4], pa.int32())}))
         writer.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE {table}")
         connection.execute(f"INSERT INTO {table} VALUES (4)")
+        # The store dates the metadata file in whole seconds.
+        time.sleep(1.1)
+    assert list_ids(writer, other) == [1, 2, 3]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no catalog dates its commits")
+def test_repeatable_read_hides_a_commit_whose_file_was_written_earlier(cluster, connection, table):
+    def point_catalog_at(url):
+        sql = "UPDATE iceberg_tables SET metadata_location = ? WHERE table_name = ?"
+        with closing(sqlite3.connect(cluster.directory / "catalog.db")) as catalog, catalog:
+            catalog.execute(sql, [url, other[3:]])
+
+    other = f"{table}_other"
+    connection.execute(f"CREATE TABLE {other} AS TABLE {table}")
+    written = cluster.load_table(other)
+    first_url = written.metadata_location
+    written.append(pa.table({"id": pa.array([4], pa.int32())}))
+    point_catalog_at(first_url)
+    with cluster.connect() as reader:
+        reader.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE {table}")
+        connection.execute(f"INSERT INTO {table} VALUES (4)")
+        point_catalog_at(written.metadata_location)
+        assert list_ids(reader, other) == [1, 2, 3]
+
+
+def test_repeatable_read_does_not_read_a_recreated_table(writer, connection, table):
+    other = f"{table}_other"
+    connection.execute(f"CREATE TABLE {other} AS TABLE {table}")
+    writer.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE {table}")
+    connection.execute(f"DELETE FROM {table}; DROP TABLE {other}; CREATE TABLE {other} (id int)")
+    assert find_sqlstate(writer, f"TABLE {other}") == "40001"
+
+
+def test_repeatable_read_rewinds_past_the_metadata_log(cluster, writer, connection, table):
+    other = f"{table}_other"
+    connection.execute(f"CREATE TABLE {other} AS TABLE {table}")
+    with cluster.load_table(other).transaction() as transaction:
+        transaction.set_properties({"write.metadata.previous-versions-max": "2"})
+    writer.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE {table}")
+    for name in [table] + [other] * 5:
+        connection.execute(f"INSERT INTO {name} VALUES (4)")
     assert list_ids(writer, other) == [1, 2, 3]
 
 

@@ -19,7 +19,7 @@ use super::index::ChunkPool;
 use super::log::{format_version, has_log, list_log, list_version, parse_version};
 use super::snapshot::DeltaSnapshot;
 use crate::format::{ColumnIds, TableFormat, TableSource};
-use crate::iceberg::ManifestCache;
+use crate::iceberg::{ManifestCache, bound_write_time_ms};
 use crate::memory::TableCache;
 use crate::run_decoder;
 use crate::shared_lookup::SharedLookup;
@@ -324,6 +324,36 @@ impl TableSource for DeltaTable {
     async fn list_earlier_columns(self: Arc<Self>) -> Result<Vec<ColumnIds>> {
         let kernel = self.current.kernel.clone();
         self.shared.read_log(&self.url, None, move |it| list_column_history(it, &kernel)).await
+    }
+
+    fn find_commit_time_ms(&self) -> Option<i64> {
+        Some(bound_write_time_ms(&self.current.anchor).1)
+    }
+
+    async fn find_version_with_current_schema(
+        self: Arc<Self>,
+        millis: i64,
+    ) -> Result<Option<TableVersion>> {
+        let latest = self.current.kernel.version();
+        let start = format_version(latest.saturating_sub(MAX_COMMIT_COUNT));
+        let files = list_log(&self.shared.storage, &self.url, &start).await?;
+        let commits = files
+            .iter()
+            .filter(|it| it.location.filename().is_some_and(|it| !it.contains(".checkpoint.")));
+        let mut commits =
+            commits.filter_map(|it| Some((parse_version(it)?, bound_write_time_ms(it))));
+        let found =
+            commits.rfind(|(number, (first_ms, _))| *number <= latest && *first_ms <= millis);
+        // A commit in the same second as `millis` may be before or after it.
+        let Some((number, _)) = found.filter(|(_, (_, last_ms))| *last_ms <= millis) else {
+            return Ok(None);
+        };
+        let version = TableVersion::Snapshot(number as i64);
+        let has_current_schema = match self.clone().load_version(&version).await {
+            Err(Error { kind: ErrorKind::InvalidParameter, .. }) => false,
+            earlier => earlier?.is_some_and(|it| it.get_schema() == self.current.get_schema()),
+        };
+        Ok(has_current_schema.then_some(version))
     }
 
     async fn load_version(

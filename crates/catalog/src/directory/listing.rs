@@ -18,6 +18,7 @@ use super::pending_jobs::{PendingJobs, find_job_uuid, list_pending_jobs};
 use super::table_formats::{
     detect_format_by_directory, detect_format_by_file, detect_format_in_path,
 };
+use super::table_jobs::check_staged_partitions;
 use crate::create_unsupported_error;
 use crate::index_memory::{IndexCharge, IndexMemory};
 
@@ -134,6 +135,7 @@ async fn list_files(
         objects.iter().filter_map(|it| Some((strip_directory(it, &directory)?, it))),
     );
     let sizes = Vec::from_iter(paths.iter().map(|(path, object)| (*path, object.size)));
+    check_staged_partitions(url, &sizes)?;
     let PendingJobs { uuids: pending_jobs, ambiguous_files } =
         list_pending_jobs(&sizes, FxHashSet::default());
     let has_objects = !paths.is_empty();

@@ -65,11 +65,7 @@ impl JobFiles {
         // The files of a failed attempt may remain in the staging directory's own `_temporary`.
         let staged_files = after.iter().filter(|it| !it.0.contains(TEMPORARY_DIRECTORY));
         if changed_files.iter().chain(staged_files).any(|it| it.0.starts_with(STAGING_PREFIX)) {
-            let message = format!(
-                "an INSERT OVERWRITE has replaced only some partitions of {url}; run the query again, \
-                 or repeat that statement if it has failed and delete its {STAGING_PREFIX}* directory"
-            );
-            return Err(Error::new(ErrorKind::WriteConflict, message));
+            return Err(report_partial_overwrite(url));
         }
         let mut uuids =
             FxHashSet::from_iter(changed_files.iter().filter_map(|it| find_job_uuid(&it.0)));
@@ -84,6 +80,36 @@ impl JobFiles {
         uuids.extend(stalled_jobs.iter().map(String::as_str));
         Ok(uuids.into_iter().map(str::to_owned).collect())
     }
+}
+
+/// Fails if a job has replaced some partitions of the directory `url`, and has staged files for others.
+/// `objects` are the relative paths and the sizes of all its files.
+pub(super) fn check_staged_partitions(url: &str, objects: &[(&str, u64)]) -> Result<()> {
+    let paths = || objects.iter().map(|it| it.0).filter(|it| !it.contains(TEMPORARY_DIRECTORY));
+    let destinations =
+        paths().filter_map(|it| Some(it.strip_prefix(STAGING_PREFIX)?.split_once('/')?.1));
+    let mut destinations = FxHashSet::from_iter(destinations);
+    if destinations.is_empty() {
+        return Ok(());
+    }
+    let mut moved_jobs = FxHashSet::default();
+    for path in paths().filter(|it| !it.starts_with(STAGING_PREFIX)) {
+        // An object store moves a file by copying and then deleting it.
+        destinations.remove(path);
+        moved_jobs.extend(find_job_uuid(path));
+    }
+    match destinations.into_iter().filter_map(find_job_uuid).any(|it| moved_jobs.contains(it)) {
+        true => Err(report_partial_overwrite(url)),
+        false => Ok(()),
+    }
+}
+
+fn report_partial_overwrite(url: &str) -> Error {
+    let message = format!(
+        "an INSERT OVERWRITE has replaced only some partitions of {url}; run the query again, \
+         or repeat that statement if it has failed and delete its {STAGING_PREFIX}* directory"
+    );
+    Error::new(ErrorKind::WriteConflict, message)
 }
 
 /// Returns the UUIDs of those jobs of `temporary_files` that are unfinished. Each has moved some files.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use arrow::datatypes::SchemaRef;
 use serde::Deserialize;
 use serde_json::json;
 use shoal_core::Result;
@@ -150,6 +151,13 @@ impl TableDefinition {
             create_unsupported_error(name, "writes to a format other than Iceberg")
         })?;
         Ok((kind, url.to_owned()))
+    }
+
+    /// Returns the columns of a table or a view that cannot be read, if the metastore has them.
+    pub(crate) fn find_declared_schema(&self, name: &str) -> Option<SchemaRef> {
+        // Another format has its columns in its own metadata, of which these may be a stale copy.
+        self.clone().resolve_format(name).err()?;
+        ParquetDefinition::find_declared_schema(name, self)
     }
 
     /// Fails if the table `name` cannot be read.

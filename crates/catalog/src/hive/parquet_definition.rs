@@ -2,6 +2,7 @@
 
 use std::hash::Hash;
 
+use arrow::datatypes::SchemaRef;
 use serde_json::Number;
 use shoal_core::{Error, ErrorKind, Result};
 use xxhash_rust::xxh3::Xxh3Default;
@@ -9,7 +10,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use super::spark_columns::SparkColumns;
 use super::types::convert_column;
 use super::{Column, StorageDescriptor, TableDefinition};
-use crate::declared_schema::DeclaredField;
+use crate::declared_schema::{DeclaredField, DeclaredSchema};
 
 pub(crate) struct ParquetDefinition {
     pub(super) identity: TableIdentity,
@@ -97,6 +98,21 @@ impl ParquetDefinition {
             file_suffix,
             digest,
         }))
+    }
+
+    /// Returns the columns that `definition` would have if its files were Parquet.
+    pub(super) fn find_declared_schema(
+        table_name: &str,
+        definition: &TableDefinition,
+    ) -> Option<SchemaRef> {
+        let columns = definition.storage_descriptor.as_ref()?.columns.clone();
+        let columns = columns.filter(|it| !is_placeholder(it))?;
+        let storage = StorageDescriptor {
+            columns: Some(columns),
+            ..StorageDescriptor::for_parquet(String::new())
+        };
+        let definition = Self::new(table_name, definition, &storage, "").ok()??;
+        Some(DeclaredSchema::new(table_name, &definition.columns, &[]).ok()?.schema)
     }
 }
 

@@ -3,6 +3,7 @@
 //! Partitions are requested by the table's name, and a rename may move its directory. So a listing counts
 //! only if the metastore and the file system still have the same table after it.
 
+use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,10 +16,11 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_scan::{Constant, RowVisibility, Split};
 use tokio::sync::Mutex;
+use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{HiveTable, Partition, PartitionCondition, create_table_change_error};
-use crate::directory::{JobFiles, LocationFiles};
-use crate::format::TableFormat;
+use crate::directory::{JobFiles, ListedFile, LocationFiles};
+use crate::format::{TableFormat, TableSource};
 use crate::pruning::{Predicate, compile_filters};
 use crate::scan_plan::ScanPlan;
 use crate::splits::compute_split_offsets;
@@ -45,6 +47,12 @@ struct State {
     unfinished_jobs: FxHashSet<String>,
     /// Whether all partitions are listed, under the key without conditions.
     is_complete: bool,
+}
+
+impl State {
+    fn is_committed(&self, file: &ListedFile) -> bool {
+        file.find_job_uuid().is_none_or(|it| !self.unfinished_jobs.contains(it))
+    }
 }
 
 /// What is compared with its value after a listing. An error counts only if a partition is in the
@@ -193,9 +201,7 @@ impl PinnedHiveTable {
         let values = values.ok_or_else(|| self.table.create_value_error(partition))?;
         let (url, files) = state.files[&partition.values].clone()?;
         let mut files = files.to_vec();
-        files.retain(|file| {
-            file.find_job_uuid().is_none_or(|it| !state.unfinished_jobs.contains(it))
-        });
+        files.retain(|file| state.is_committed(file));
         Ok((values, self.table.locations.load_splits(&url, &files).await?))
     }
 
@@ -303,6 +309,20 @@ impl TableFormat for PinnedHiveTable {
             *state = self.list_all_partitions().await?;
         }
         Ok(())
+    }
+
+    async fn compute_file_digest(&self) -> Option<u128> {
+        let state = self.state.lock().await;
+        let hash_partition = |(values, listing): (_, &Result<(Arc<str>, LocationFiles)>)| {
+            let mut hasher = Xxh3Default::new();
+            (values, listing.as_ref().ok().map(|it| &it.0)).hash(&mut hasher);
+            for file in listing.iter().flat_map(|it| &*it.1).filter(|it| state.is_committed(it)) {
+                file.hash(&mut hasher);
+            }
+            hasher.digest128()
+        };
+        let digests = state.files.iter().map(hash_partition);
+        state.is_complete.then(|| digests.fold(self.table.get_state_digest(), u128::wrapping_add))
     }
 
     async fn plan_scan(&self, plan: &mut ScanPlan) -> Result<()> {

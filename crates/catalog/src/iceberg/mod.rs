@@ -4,6 +4,7 @@ mod avro;
 mod cache;
 mod column_metrics;
 mod column_rules;
+mod commit_times;
 mod container;
 mod defaults;
 mod delete_entry;
@@ -24,6 +25,7 @@ mod summary;
 mod truncation;
 mod view;
 
+pub(crate) use self::commit_times::bound_write_time_ms;
 pub(crate) use self::history::HistorySource;
 pub(crate) use self::manifest::Manifest;
 pub(crate) use cache::{ListKey, ManifestCache, find_current_list_key};

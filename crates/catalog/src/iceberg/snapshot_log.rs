@@ -16,14 +16,14 @@ use super::{ManifestCache, Snapshot, TableMetadata};
 use crate::memory::MemorySize;
 
 /// Limits the metadata files that are read for one time. By default each logs 100 earlier versions.
-const MAX_EARLIER_VERSION_COUNT: usize = 200;
+pub(super) const MAX_EARLIER_VERSION_COUNT: usize = 200;
 
 /// The fields that time travel needs of a superseded metadata file.
 pub(super) struct EarlierVersion {
     table_id: u64,
-    current_snapshot_id: Option<i64>,
+    pub current_snapshot_id: Option<i64>,
     last_updated_ms: i64,
-    metadata_log: Vec<MetadataLogEntry>,
+    pub metadata_log: Vec<MetadataLogEntry>,
 }
 
 impl MemorySize for EarlierVersion {
@@ -60,30 +60,6 @@ impl ManifestCache {
         metadata.find_snapshot_id_at(micros).map(TableVersion::Snapshot)
     }
 
-    /// Returns the snapshot that was current at `millis`, if it exists and has the current schema.
-    pub(crate) async fn find_version_with_current_schema(
-        &self,
-        metadata: &Arc<TableMetadata>,
-        millis: i64,
-    ) -> Result<Option<TableVersion>> {
-        let metadata = self.complete_metadata(metadata).await?;
-        // One commit of pyiceberg can log several snapshots, of which only the last was ever visible.
-        let last_commit_ms = Some(metadata.last_updated_ms).filter(|it| *it <= millis);
-        let earlier_commit = find_version_at(&metadata.metadata_log, millis);
-        let Some(millis) = last_commit_ms.or(earlier_commit.map(|it| it.timestamp_ms)) else {
-            return Ok(None);
-        };
-        let time = TableVersion::AsOf { micros: millis.saturating_mul(1000) };
-        let version = match self.resolve_time(metadata, &time).await {
-            Err(Error { kind: ErrorKind::InvalidParameter, .. }) => return Ok(None),
-            version => version?,
-        };
-        let snapshot = metadata.select_snapshot(&version).ok().flatten();
-        let has_current_schema =
-            |it: &Snapshot| it.schema_id.is_none_or(|id| id == metadata.current_schema_id);
-        Ok(snapshot.is_some_and(has_current_schema).then_some(version))
-    }
-
     /// Loads the superseded metadata file that was current at `millis`. If a metadata log starts
     /// later, the search continues in the log of its oldest file.
     async fn load_version_at(
@@ -97,7 +73,8 @@ impl ManifestCache {
             let log = version.as_ref().map_or(&metadata.metadata_log, |it| &it.metadata_log);
             let Some(file) = find_version_at(log, millis).or(log.first()) else { break };
             let is_match = file.timestamp_ms <= millis;
-            version = self.load_earlier_version(metadata, &file.metadata_file, entry).await?;
+            version =
+                self.load_earlier_version(metadata, &file.metadata_file, entry.snapshot_id).await?;
             if is_match || version.is_none() {
                 return Ok(version);
             }
@@ -106,11 +83,12 @@ impl ManifestCache {
     }
 
     /// Returns `None` if the file is deleted, is out of reach after a move, or is another table's.
-    async fn load_earlier_version(
+    /// `discriminator` separates the versions that had `url` before and after a restore.
+    pub(super) async fn load_earlier_version(
         &self,
         metadata: &TableMetadata,
         url: &str,
-        entry: &SnapshotLogEntry,
+        discriminator: i64,
     ) -> Result<Option<Arc<EarlierVersion>>> {
         let load = async {
             let earlier = self.load_metadata(metadata.table_name.clone(), url).await?;
@@ -122,7 +100,7 @@ impl ManifestCache {
                 metadata_log: earlier.metadata_log.clone(),
             }))
         };
-        let key = (metadata.table_id, url.to_owned(), entry.snapshot_id);
+        let key = (metadata.table_id, url.to_owned(), discriminator);
         match self.earlier_versions.get_or_insert_async(&key, Box::pin(load)).await {
             Err(error) if error.kind.is_transient() => Err(error),
             earlier => Ok(earlier.ok().filter(|earlier| earlier.table_id == metadata.table_id)),
@@ -131,10 +109,6 @@ impl ManifestCache {
 }
 
 impl TableMetadata {
-    pub(crate) fn list_commit_times(&self) -> Vec<i64> {
-        self.snapshot_log.iter().map(|entry| entry.timestamp_ms).collect()
-    }
-
     /// The log, unlike the snapshots' own timestamps, accounts for rollbacks and branches.
     pub(super) fn find_snapshot_id_at(&self, micros: i64) -> Result<i64> {
         let millis = micros.div_euclid(1000);

@@ -13,6 +13,7 @@ mod thrift;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use bytes::Bytes;
 use shoal_core::{Error, ErrorKind, Result, qualify_namespace};
@@ -67,6 +68,15 @@ pub(crate) trait Metastore: Send + Sync {
         name: &str,
         previous: PreviousLookup<'_>,
     ) -> Result<Lookup>;
+
+    /// See [`Backend::find_declared_schema`].
+    async fn find_declared_schema(
+        &self,
+        _namespace: &str,
+        _name: &str,
+    ) -> Result<Option<SchemaRef>> {
+        Ok(None)
+    }
 
     /// See [`Backend::list_namespaces`].
     async fn list_namespaces(&self) -> Result<Vec<String>>;
@@ -418,6 +428,10 @@ impl Backend for MetastoreBackend {
             true => self.confirm_state(LookupKind::RecentDigest, namespace, name).await,
             false => Ok(None),
         }
+    }
+
+    async fn find_declared_schema(&self, namespace: &str, name: &str) -> Result<Option<SchemaRef>> {
+        self.metastore.find_declared_schema(namespace, name).await
     }
 
     /// A poll costs the service as much as a lookup.

@@ -58,7 +58,8 @@ pub(crate) async fn broadcast_epochs(damaged_files: Arc<DamagedFiles>, cluster: 
         if epochs.is_empty() {
             continue;
         }
-        let body = postcard::to_stdvec(&epochs).expect("integers are serialisable");
+        let body = postcard::to_stdvec(&(epochs, damaged_files.list_locations()))
+            .expect("integers and strings are serialisable");
         let member_ids = HashSet::from_iter(cluster.list_members().iter().map(|member| member.id));
         acknowledged_ids.retain(|id| member_ids.contains(id));
         acknowledged_ids.insert(local_id);
@@ -73,8 +74,11 @@ pub(crate) async fn broadcast_epochs(damaged_files: Arc<DamagedFiles>, cluster: 
 
 /// Serves a request of [`broadcast_epochs`].
 pub(crate) fn receive_epochs(scan: &ScanContext, body: &[u8]) -> Result<Bytes> {
-    scan.merge_epochs(postcard::from_bytes(body).map_err(|error| {
+    let (epochs, rest) = postcard::take_from_bytes(body).map_err(|error| {
         Error::new(ErrorKind::ProtocolViolation, format!("malformed file epochs: {error}"))
-    })?);
+    })?;
+    // During an upgrade, a peer may send only the epochs.
+    scan.merge_locations(postcard::from_bytes(rest).unwrap_or_default());
+    scan.merge_epochs(epochs);
     Ok(Bytes::new())
 }

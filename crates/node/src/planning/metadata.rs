@@ -7,12 +7,13 @@ use std::time::Duration;
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use shoal_catalog::{Catalog, CatalogObject, MetadataTableKind, ObjectKind};
-use shoal_core::{Result, TableVersion};
+use shoal_core::{ErrorKind, Result, TableVersion};
 use shoal_pgcatalog::{MetadataSource, TableEntry, TableKind};
 use shoal_scan::ScanContext;
 use tokio::time::timeout;
 
 use super::policy_tables::PolicyTables;
+use super::repeatable_read::ObservedStates;
 use super::saved_relations::SavedRelations;
 use super::view_bindings::ViewBindings;
 use crate::VirtualTables;
@@ -29,6 +30,7 @@ pub(crate) struct Tables {
     pub(crate) virtual_tables: VirtualTables,
     pub(crate) view_bindings: ViewBindings,
     pub(crate) policy_tables: PolicyTables,
+    pub(crate) observed_states: ObservedStates,
     pub(crate) router: CatalogRouter,
     pub(crate) saved_relations: SavedRelations,
 }
@@ -88,14 +90,28 @@ impl Tables {
     }
 
     pub(crate) async fn list_local_tables(&self, catalog: Option<&str>) -> Result<Vec<TableEntry>> {
-        let create_entry = |(namespace, name, kind)| {
-            let kind = if kind == ObjectKind::View { TableKind::View } else { TableKind::Table };
-            TableEntry { catalog: catalog.map(str::to_owned), namespace, name, kind }
-        };
-        let objects = self.catalog.list_objects(catalog).await;
-        // A namespace whose listing is refused looks empty, so any listing may lack tables.
-        let objects = self.router.store_access.observe_catalog(objects, |_| true).await?;
-        Ok(objects.into_iter().map(create_entry).collect())
+        let listings = self.catalog.list_objects_by_namespace(catalog).await;
+        // A fault of this node can make a namespace look empty, so any listing may lack tables.
+        let listings = self.router.store_access.observe_catalog(listings, |_| true).await?;
+        let mut entries = Vec::new();
+        for (namespace, objects) in listings {
+            let create_entry = |name, kind| TableEntry {
+                catalog: catalog.map(str::to_owned),
+                namespace: namespace.clone(),
+                name,
+                kind,
+            };
+            entries.extend(
+                objects.is_none().then(|| create_entry(String::new(), TableKind::Unlisted)),
+            );
+            entries.extend(objects.into_iter().flatten().map(|(name, kind)| {
+                create_entry(
+                    name,
+                    if kind == ObjectKind::View { TableKind::View } else { TableKind::Table },
+                )
+            }));
+        }
+        Ok(entries)
     }
 
     pub(crate) async fn load_local_schema(
@@ -106,7 +122,14 @@ impl Tables {
             (TableKind::Metadata, Some((name, kind))) => (name, Some(kind)),
             _ => (name.as_str(), None),
         };
-        Ok(match (self.inspect_object(&table.qualify_namespace(), name).await?, metadata_kind) {
+        let namespace = table.qualify_namespace();
+        let object = match self.inspect_object(&namespace, name).await {
+            Err(error) if error.kind == ErrorKind::Unsupported && metadata_kind.is_none() => {
+                return self.catalog.find_declared_schema(&namespace, name).await?.ok_or(error);
+            }
+            object => object?,
+        };
+        Ok(match (object, metadata_kind) {
             (CatalogObject::Table(versions), Some(kind)) => {
                 versions.load_metadata_table(kind, &TableVersion::Current).await?.schema()
             }

@@ -1,5 +1,6 @@
 //! From a client's statement to a query graph on pinned snapshots.
 
+mod batches;
 pub(crate) mod dotted_grants;
 pub(crate) mod limiter;
 pub(crate) mod metadata;
@@ -91,6 +92,7 @@ impl QueryPlanner {
             virtual_tables,
             view_bindings,
             policy_tables,
+            observed_states: Default::default(),
             router,
             saved_relations,
         });

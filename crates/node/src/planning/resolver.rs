@@ -23,7 +23,7 @@ use shoal_sql::{
     Dialect, ROW_IDENTITY_SUFFIX, Relation, SAVED_RESULT_NAMESPACE, Session, TEMPORARY_NAMESPACE,
     TableName, TableResolver, ViewBinding,
 };
-use shoal_writer::RowSource;
+use shoal_writer::{BatchedTable, RowSource};
 use tokio::sync::OnceCell;
 
 use crate::planning::metadata::Tables;
@@ -168,6 +168,12 @@ impl<'a> SnapshotRecorder<'a> {
                 (None, None) => self.tables.catalog.pin_object(namespace, name).await?,
             };
             self.tables.catalog.charge_metadata(&object, &mut self.pinned_bytes.lock())?;
+            if let CatalogObject::Table(table) = &object {
+                self.tables.catalog.check_damaged_files(table).await;
+                if kept.is_none() {
+                    self.tables.observed_states.observe_table(table).await;
+                }
+            }
             Result::<_>::Ok(object)
         };
         let object = lookup.get_or_try_init(pin_object).await?;
@@ -222,7 +228,7 @@ impl<'a> SnapshotRecorder<'a> {
         }
     }
 
-    async fn load_relation(&self, name: &TableName) -> Result<Relation> {
+    pub(super) async fn load_relation(&self, name: &TableName) -> Result<Relation> {
         if let Some(relation) = self.find_metadata_table(name).await? {
             return Ok(relation);
         }
@@ -299,7 +305,11 @@ impl<'a> SnapshotRecorder<'a> {
 #[async_trait]
 impl TableResolver for SnapshotRecorder<'_> {
     async fn resolve_table(&self, name: &TableName) -> Result<Relation> {
-        if let Some(table) = find_staged_table(self.session, name)? {
+        if self.session.get_staged_write().is_some()
+            && let Some(relation) = Box::pin(self.resolve_batched_table(self.session, name)).await?
+        {
+            return Ok(relation);
+        } else if let Some(table) = find_staged_table(self.session, name)? {
             return self.resolve_table(&table).await;
         } else if [TEMPORARY_NAMESPACE, SAVED_RESULT_NAMESPACE].contains(&&*name.namespace) {
             let (relation, sources) =
@@ -351,7 +361,10 @@ impl TableResolver for SnapshotRecorder<'_> {
     ) -> Option<(u64, Vec<u64>)> {
         let table_id = self.find_pinned_table(name)?.find_uuid_hash();
         let table_id = table_id.or(self.find_evolving_table_id(name))?;
-        Some((table_id, table.downcast_ref::<Table>()?.list_column_ids()))
+        let committed = table.downcast_ref().and_then(|it: &BatchedTable| it.committed.as_deref());
+        let mut column_ids = committed.unwrap_or(table).downcast_ref::<Table>()?.list_column_ids();
+        column_ids.truncate(table.schema().fields().len());
+        Some((table_id, column_ids))
     }
 
     async fn list_schemas_at(
@@ -394,9 +407,10 @@ impl TableResolver for SnapshotRecorder<'_> {
     }
 
     fn find_table_digest(&self, table: &dyn TableProvider) -> Option<u128> {
-        let digest = table.downcast_ref().and_then(Table::compute_digest)?;
+        let table = table.downcast_ref::<Table>()?;
+        let damaged_files = self.tables.catalog.get_damaged_files();
         // A restored file changes a table's rows, but not its metadata.
-        Some(digest.wrapping_add(self.tables.catalog.get_damaged_files().compute_digest()))
+        Some(table.compute_digest()?.wrapping_add(damaged_files.compute_digest(table.get_name())))
     }
 
     fn check_plan(&self, plan: &LogicalPlan) -> Result<()> {

@@ -50,7 +50,7 @@ impl SavedRelations {
             }
         };
         let sources = rows.sources.clone();
-        let table = SavedTable { name: name.name.clone(), schema, rows };
+        let table = SavedTable { name: name.name.clone(), schema, rows, has_row_indexes: false };
         Ok((Relation::Table(Arc::new(table)), sources))
     }
 

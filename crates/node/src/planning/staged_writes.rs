@@ -6,8 +6,8 @@ use shoal_catalog::CatalogObject;
 use shoal_core::{Error, ErrorKind, Result, TableVersion, format_table_name};
 use shoal_server::QueryRequest;
 use shoal_sql::{
-    OnCommit, OnConflict, ROW_IDENTITY_SUFFIX, STAGED_TABLE, Session, StagedKind, StagedPhase,
-    StagedWrite, TEMPORARY_NAMESPACE, TableName, TemporaryObjects, Write, WriteAction,
+    CHANGE_LOG_TABLE, OnCommit, OnConflict, ROW_IDENTITY_SUFFIX, STAGED_TABLE, Session, StagedKind,
+    StagedPhase, StagedWrite, TEMPORARY_NAMESPACE, TableName, TemporaryObjects, Write, WriteAction,
 };
 use shoal_writer::SavedRows;
 
@@ -19,11 +19,14 @@ impl QueryPlanner {
     pub(crate) async fn stage_write(
         &self,
         QueryRequest { session, query, parameters, .. }: &QueryRequest,
+        is_batched: bool,
     ) -> Result<TemporaryObjects> {
         let write = query.get_write().ok_or_else(|| Error::internal("no write to stage"))?;
         let (writer, mut write) = (self.get_writer(session, write)?, write.clone());
         let earlier = session.get_staged_write();
-        let kind = match (earlier.map(|it| &it.kind), &mut write.action) {
+        let mut kind = match (earlier.map(|it| &it.kind), &mut write.action) {
+            (None, _) if is_batched => StagedKind::Batch(None),
+            (Some(kind @ StagedKind::Batch(_)), _) => kind.clone(),
             (Some(StagedKind::Drop), WriteAction::CreateTable { on_conflict, definition }) => {
                 *on_conflict = OnConflict::Replace;
                 StagedKind::Create(OnConflict::Replace, definition.clone())
@@ -40,6 +43,7 @@ impl QueryPlanner {
         let prepared = writer.prepare_write(session, &write, source.clone().boxed(), None).await?;
         let mut objects = session.get_temporary_objects()?.clone();
         let Some((namespace, name)) = prepared.get_changed_table() else { return Ok(objects) };
+        session.check_suspended_write(&namespace, &name)?;
         if earlier.is_some_and(|it| it.namespace != namespace || it.name != name) {
             return Err(report_unsupported_write(&write));
         }
@@ -50,6 +54,15 @@ impl QueryPlanner {
             },
             _ => StagedPhase::Open,
         };
+        if let (StagedKind::Batch(changes), true) = (&mut kind, write.changes_rows()) {
+            if changes.is_none() {
+                let log = SavedRows::default()
+                    .create_object(prepared.create_log_schema()?, OnCommit::Drop)?;
+                objects.insert_object(CHANGE_LOG_TABLE, log);
+            }
+            *changes =
+                Some(tables.add_batched_change(changes.take(), &write, (&namespace, &name)).await?);
+        }
         if let (Some(schema), None) = (prepared.table_columns, objects.find_object(STAGED_TABLE)) {
             let table = SavedRows::default().create_object(schema, OnCommit::Drop)?;
             objects.insert_object(STAGED_TABLE, table);
@@ -82,7 +95,7 @@ async fn check_pinned_snapshot(session: &Session, staged: &StagedWrite) -> Resul
     let pinned = session.get_pinned_objects().and_then(|it| it.find_object(&key));
     let Some(CatalogObject::Table(versions)) = pinned else { return Ok(()) };
     let snapshot_id = versions.load_table(&TableVersion::Current).await?.get_snapshot_id();
-    if matches!(staged.kind, StagedKind::Append)
+    if !staged.kind.discards_table()
         || snapshot_id == staged.base.as_ref().and_then(|it| it.snapshot_id)
     {
         return Ok(());
@@ -103,6 +116,7 @@ fn report_unsupported_write(write: &Write) -> Error {
 /// Returns the table that has the rows of `name`, if an earlier statement of the transaction has created that.
 pub(super) fn find_staged_table(session: &Session, name: &TableName) -> Result<Option<TableName>> {
     let table_name = name.name.strip_suffix(ROW_IDENTITY_SUFFIX).unwrap_or(&name.name);
+    session.check_suspended_write(&name.namespace, table_name)?;
     let is_written = |it: &&StagedWrite| it.namespace == name.namespace && it.name == table_name;
     let Some(staged) = session.get_staged_write().filter(is_written) else { return Ok(None) };
     session.get_grants().check_table(&name.namespace, table_name)?;

@@ -15,7 +15,9 @@ use shoal_sql::{
     PlannedQuery, Query, STAGED_TABLE, Session, TableName, TableResolver, Write, WriteAction,
     WriteEffect, convert_error, create_session_config, create_task_context,
 };
-use shoal_writer::{InsertionShape, SavedRows, define_columns, remove_computed_scales};
+use shoal_writer::{
+    ChangeShape, InsertionShape, SavedRows, define_columns, remove_computed_scales,
+};
 
 use super::QueryPlanner;
 use super::resolver::SnapshotRecorder;
@@ -32,6 +34,15 @@ impl QueryPlanner {
     ) -> Result<PlannedQuery> {
         if session.get_temporary_objects()?.check_write(name, write)? != WriteEffect::Rows {
             return Err(Error::internal(format!("{} has no query to run", write.get_command())));
+        }
+        if let Some(staged) = session.get_staged_write().filter(|_| write.changes_rows()) {
+            let shape = ChangeShape::new(session, write)?;
+            let query = query
+                .with_target_columns(Some(shape.target_columns.clone()))
+                .with_target_namespace(&staged.namespace);
+            let rows = self.sql.plan(session, &query, parameters, tables).await?.plan;
+            let (plan, schema) = shape.create_plan(rows)?;
+            return Ok(PlannedQuery { plan, schema });
         }
         let shape = match write.action {
             WriteAction::Insert => shape_insertion(session, name, write)?,
@@ -109,7 +120,10 @@ pub(super) fn find_temporary_columns(
         return Ok(None);
     };
     objects.check_write(name, write)?;
-    Ok(Some(shape_insertion(session, name, write)?.get_target_columns()))
+    Ok(Some(match write.changes_rows() {
+        true => ChangeShape::new(session, write)?.target_columns,
+        false => shape_insertion(session, name, write)?.get_target_columns(),
+    }))
 }
 
 fn shape_insertion(session: &Session, name: &str, write: &Write) -> Result<InsertionShape> {

@@ -127,6 +127,9 @@ impl QueryPlanner {
             }
             None => Arc::new(EmptyExec::new(Arc::new(Schema::empty()))),
         };
+        if let Some(changes) = session.get_batched_changes() {
+            *tables.changed_snapshots.lock() = changes.read_snapshots.clone();
+        }
         let (plan, schema) = prepared.create_plan(rows, &tables.changed_snapshots.lock())?;
         Ok((PlannedQuery { plan, schema }, Some(prepared.create_marker())))
     }

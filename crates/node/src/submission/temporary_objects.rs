@@ -73,10 +73,16 @@ impl WriteService for NodeService {
         Ok((objects, row_count))
     }
 
-    async fn stage_write(&self, request: QueryRequest) -> Result<TemporaryObjects> {
+    async fn stage_write(
+        &self,
+        request: QueryRequest,
+        is_batched: bool,
+    ) -> Result<TemporaryObjects> {
         let planner = Arc::clone(&self.planner);
-        self.run_planning(request, |request| async move { planner.stage_write(&request).await })
-            .await
+        self.run_planning(request, |request| async move {
+            planner.stage_write(&request, is_batched).await
+        })
+        .await
     }
 
     async fn find_shadowed_names(&self, request: QueryRequest) -> Result<BTreeSet<String>> {

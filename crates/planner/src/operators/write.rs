@@ -28,6 +28,8 @@ pub enum WritePhase {
     ShapeRows,
     /// Reads the saved rows that the splits of an opaque scan name. The runner gets their URLs.
     ReadSavedRows,
+    /// Turns all rows of a `DELETE`, an `UPDATE` or a `MERGE` into those of a batch's log, in one task.
+    LogChanges,
 }
 
 /// One phase of the write that `plan` encodes.
@@ -68,7 +70,9 @@ impl WriteOperator {
                 &[Field::new("partition_hash", DataType::Int64, false).into()],
             ]
             .concat(),
-            WritePhase::ShapeRows | WritePhase::ReadSavedRows => input.schema().fields().to_vec(),
+            WritePhase::ShapeRows | WritePhase::ReadSavedRows | WritePhase::LogChanges => {
+                input.schema().fields().to_vec()
+            }
             WritePhase::WriteFiles => vec![Field::new("file", DataType::Binary, false).into()],
             WritePhase::Commit => vec![Field::new("rows", DataType::Int64, false).into()],
         };

@@ -24,7 +24,9 @@ impl Splitter<'_> {
         plan: &PlanRef,
     ) -> Result<Subplan> {
         let input = plan.children()[0];
-        if operator.phase != WritePhase::Commit {
+        if operator.phase == WritePhase::LogChanges {
+            return self.split_into_single_task(plan, false);
+        } else if operator.phase != WritePhase::Commit {
             return self.split(input, false)?.append(plan);
         }
         let size_bytes = self.estimator.estimate_bytes(input);

@@ -148,7 +148,8 @@ async fn list_tables(
     let [namespaces, names] = [1, 2].map(|index| matches.column(index).as_string::<i32>());
     let names: HashSet<_> = namespaces.iter().flatten().zip(names.iter().flatten()).collect();
     tables.retain(|table| names.contains(&(table.namespace.as_str(), table.name.as_str())));
-    let schemas = catalog.load_schemas(session, tables.clone(), tables.len() == 1).await?;
+    let schemas =
+        catalog.load_schemas(session, tables.clone(), tables.len() == 1, &mut Vec::new()).await?;
     describe_tables(
         session,
         command,

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use itertools::Itertools;
 use pgwire::messages::PgWireFrontendMessage as Request;
+use pgwire::messages::extendedquery::{Describe, Execute, TARGET_TYPE_BYTE_STATEMENT};
 use pgwire::messages::response::{
     CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
 };
 use pgwire::messages::startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey};
 use shoal_core::{Error, ErrorKind, QueryId, RequiredGrants, Result};
 use shoal_pgcatalog::CancelSignal;
-use shoal_sql::{Session, Setting, Statement};
+use shoal_sql::{Session, Setting, StagedWrite, Statement};
 
 use super::closing::{Purpose, SessionCloser, SessionState, report_shutdown};
 use super::extended::PreparedStatement;
@@ -41,8 +42,10 @@ pub(super) struct Connection {
     /// Whether a cancel request reached a query of this exchange. If that query had already
     /// succeeded, the next statement fails instead.
     pub(super) is_exchange_cancelled: bool,
-    /// Whether the current statement is an `INSERT` that another follows before `Sync`.
+    /// Whether the current statement is a write that may begin a batch.
     pub(super) is_batched: bool,
+    /// The open batch's writes to other tables than that of the session's staged write, oldest first.
+    pub(super) suspended_writes: Vec<Arc<StagedWrite>>,
     /// The writes to a catalog that have committed in this exchange.
     pub(super) committed_write_count: usize,
     pub(super) transaction: Transaction,
@@ -82,6 +85,7 @@ impl Connection {
             cancel,
             is_exchange_cancelled: false,
             is_batched: false,
+            suspended_writes: Vec::new(),
             committed_write_count: 0,
             transaction: Transaction::new(session, memory.clone()),
             memory,
@@ -119,7 +123,16 @@ impl Connection {
                 | Request::Close(_)
                 | Request::Terminate(_) => Ok(()),
                 _ if is_discarding => Ok(()),
-                _ => self.users.check_request().await,
+                _ => match self.users.check_request().await {
+                    // Clients assume that even a failed `COMMIT` or `ROLLBACK` ends their transaction.
+                    Err(error)
+                        if error.kind != ErrorKind::InvalidPassword
+                            && self.ends_transaction(&request).await =>
+                    {
+                        Ok(())
+                    }
+                    login => login,
+                },
             };
             if let Err(error @ Error { kind: ErrorKind::InvalidPassword, .. }) = login {
                 let error = self.add_committed_writes(error);
@@ -242,6 +255,30 @@ impl Connection {
         }
     }
 
+    /// Returns whether `request` prepares or runs `COMMIT` or `ROLLBACK`.
+    async fn ends_transaction(&mut self, request: &Request) -> bool {
+        let get_name = |name: &Option<String>| name.clone().unwrap_or_default();
+        let find_prepared = |name| self.statements.get(&get_name(name))?.statement.clone();
+        let find_bound = |name| self.portals.get(&get_name(name))?.statement.clone();
+        let sql = match request {
+            Request::Query(query) => Some(query.query.clone()),
+            Request::Parse(parse) => Some(parse.query.clone()),
+            Request::Bind(bind) => find_prepared(&bind.statement_name).map(|it| it.sql.clone()),
+            Request::Describe(it) if it.target_type == TARGET_TYPE_BYTE_STATEMENT => {
+                find_prepared(&it.name).map(|it| it.sql.clone())
+            }
+            Request::Describe(Describe { name, .. }) | Request::Execute(Execute { name, .. }) => {
+                find_bound(name).map(|it| it.sql.clone())
+            }
+            _ => None,
+        };
+        let Some(sql) = sql else { return false };
+        matches!(
+            self.parse_script(&sql).await,
+            Ok((Some(Statement::Commit | Statement::Rollback), _))
+        )
+    }
+
     async fn handle_request(&mut self, request: Request) -> Result<(), Failure> {
         match request {
             Request::Query(query) => self.run_simple_query(&query.query).await,
@@ -272,19 +309,26 @@ impl Connection {
         let Some(first) = first else {
             return Ok(self.wire.write_message(EmptyQueryResponse::new())?);
         };
-        self.run_simple_statement(first).await?;
-        for sql in rest {
+        self.run_simple_statement(first, rest.first()).await?;
+        for (index, sql) in rest.iter().enumerate() {
             self.users.authorizer.check_revocation().await?;
-            if let (Some(statement), _) = self.parse_script(&sql).await? {
-                self.run_simple_statement(statement).await?;
+            if let (Some(statement), _) = self.parse_script(sql).await? {
+                self.run_simple_statement(statement, rest.get(index + 1)).await?;
             }
         }
         Ok(())
     }
 
-    async fn run_simple_statement(&mut self, statement: Statement) -> Result<(), Failure> {
+    async fn run_simple_statement(
+        &mut self,
+        statement: Statement,
+        next_sql: Option<&String>,
+    ) -> Result<(), Failure> {
         let source = RowSource::new(&statement);
-        let tag = match self.run_statement(statement, Vec::new()).await? {
+        self.is_batched = self.may_begin_script_batch(&statement, next_sql).await?;
+        let outcome = self.run_statement(statement, Vec::new()).await;
+        self.is_batched = false;
+        let tag = match outcome? {
             Outcome::Complete(tag) => tag,
             Outcome::Rows(result) => {
                 let formats = vec![Format::Text; result.schema.fields().len()];

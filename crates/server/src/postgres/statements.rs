@@ -16,6 +16,8 @@ use super::wire::{Failure, Wire};
 use crate::{QueryRequest, QueryResult};
 
 const EXPLAIN_COLUMNS: &[&str] = &["QUERY PLAN"];
+/// A catalog query names up to this many of the objects that it omits.
+const MAX_WARNING_COUNT: usize = 20;
 
 pub(super) enum Outcome {
     Rows(QueryResult),
@@ -100,17 +102,7 @@ impl Connection {
         self.resolve_temporary_names(&statement).await?;
         let tag = match statement {
             Statement::Query(query) if query.get_write().is_some() => {
-                let retry = self.transaction.get_session().has_staged_rows() && query.has_tables();
-                let retry = retry.then(|| (query.clone(), parameters.clone()));
-                return match (Box::pin(self.run_write(query, parameters)).await, retry) {
-                    (Err(failure), Some((query, parameters)))
-                        if self.is_blocked_by_batch(&failure) =>
-                    {
-                        self.end_batch(None).await?;
-                        Box::pin(self.run_write(query, parameters)).await
-                    }
-                    (outcome, _) => outcome,
-                };
+                return Box::pin(self.run_or_batch_write(query, parameters)).await;
             }
             Statement::Query(query) => {
                 return Ok(Outcome::Rows(self.run_query(query, parameters).await?));
@@ -238,6 +230,7 @@ impl Connection {
 
     pub(super) fn finish_transaction(&mut self, is_commit: bool) -> &'static str {
         self.transaction.finish(is_commit);
+        self.suspended_writes.clear();
         self.close_portals(is_commit);
         if is_commit { "COMMIT" } else { "ROLLBACK" }
     }
@@ -281,6 +274,15 @@ impl Connection {
         for change in result.setting_changes {
             self.transaction
                 .change_settings(change.is_local, |session| change.apply_to(session))?;
+        }
+        if self.transaction.get_session().accepts_warnings() {
+            for message in result.omissions.iter().take(MAX_WARNING_COUNT) {
+                self.wire.write_warning(message)?;
+            }
+            if let count @ 1.. = result.omissions.len().saturating_sub(MAX_WARNING_COUNT) {
+                self.wire
+                    .write_warning(&format!("{count} further tables or schemas are omitted"))?;
+            }
         }
         // Rows are held twice: as they are, and in the client's encoding.
         let size_bytes = 2 * result.rows.get_array_memory_size();

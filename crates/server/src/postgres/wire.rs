@@ -347,6 +347,10 @@ impl Wire {
         self.write_message(NoticeResponse::new(create_fields("NOTICE", "00000", message)))
     }
 
+    pub(super) fn write_warning(&mut self, message: &str) -> io::Result<()> {
+        self.write_message(NoticeResponse::new(create_fields("WARNING", "01000", message)))
+    }
+
     pub(super) fn write_error(&mut self, error: &Error) -> io::Result<()> {
         let mut fields = create_fields("ERROR", error.kind.get_sqlstate(), &error.message);
         if error.message.starts_with(RESULT_TYPE_CHANGED) {

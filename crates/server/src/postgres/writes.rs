@@ -31,13 +31,14 @@ impl Connection {
         parameters: &[ScalarValue],
     ) -> Result<bool, Failure> {
         let write = query.get_write().expect("the caller has a write");
-        if self.transaction.status == TransactionStatus::Idle && !self.is_batched
+        let is_batched = self.is_batched || self.has_open_batch();
+        if self.transaction.status == TransactionStatus::Idle && !is_batched
             || self.transaction.get_session().find_temporary_target(write).is_some()
         {
             return Ok(true);
         }
         let request = self.create_request(query.clone(), parameters.to_vec());
-        let staging = self.service.get_write_service()?.stage_write(request);
+        let staging = self.service.get_write_service()?.stage_write(request, is_batched);
         let objects = run_interruptibly(staging, &mut self.wire, &mut self.cancel).await?;
         self.set_temporary_objects(objects)?;
         Ok(self.transaction.get_session().find_temporary_target(write).is_some())
@@ -73,6 +74,13 @@ impl Connection {
         if self.transaction.get_session().get_staged_write().is_none() {
             return Ok(());
         }
+        self.submit_staged_write().await.inspect_err(|_| _ = self.finish_transaction(false))
+    }
+
+    async fn submit_staged_write(&mut self) -> Result<(), Failure> {
+        // `Sync` and `COMMIT` are accepted while the user's credentials cannot be checked.
+        self.users.authorizer.check_revocation().await?;
+        self.users.apply_changes(&mut self.transaction);
         let mut session = self.transaction.get_session().clone();
         let mut objects = session.get_temporary_objects()?.clone();
         objects.set_staged_phase(StagedPhase::Committing);
@@ -80,8 +88,7 @@ impl Connection {
         // What the transaction has pinned must not keep this statement from being forwarded.
         session.set_pinned_objects(None);
         let query = session.create_commit_query()?;
-        let outcome = self.execute_write(QueryRequest::new(session, query, Vec::new())).await;
-        outcome.map(drop).inspect_err(|_| _ = self.finish_transaction(false))
+        self.execute_write(QueryRequest::new(session, query, Vec::new())).await.map(drop)
     }
 
     /// A transaction's write to a catalog stays.

@@ -76,6 +76,10 @@ impl Binder<'_> {
         tree: &ast::Query,
         fields: &[FieldRef],
     ) -> Result<BoundQuery> {
+        // The commit of a batch reads rows that have those columns already.
+        if find_changed_table(&tree.body).is_none() {
+            return self.bind_query(tree);
+        }
         self.bind_with(tree.with.as_ref(), |binder| {
             binder.run_in_scope(Clause::From, |binder| binder.bind_changes(&tree.body, fields))
         })

@@ -18,7 +18,10 @@ pub use shoal_functions::time_zone::TimeZone;
 use self::catalogs::CATALOG_SETTING;
 pub use self::pinned_objects::{PinnedObjects, ReadTime};
 use self::settings::{DEFINITIONS, find_definition, parse_name_list, parse_timeout};
-pub use self::staged_write::{STAGED_TABLE, StagedKind, StagedPhase, StagedWrite, TableState};
+pub use self::staged_write::{
+    BatchedChanges, CHANGE_LOG_TABLE, NET_CHANGES_TABLE, STAGED_TABLE, StagedKind, StagedPhase,
+    StagedWrite, TableState,
+};
 pub use self::temporary_objects::{
     TEMPORARY_NAMESPACE, TemporaryContents, TemporaryObject, TemporaryObjects, TemporaryTable,
     TemporaryView, UPLOAD_TABLE, WriteEffect,
@@ -128,6 +131,11 @@ impl Session {
     /// Returns whether `client_min_messages` lets notices through.
     pub fn accepts_notices(&self) -> bool {
         !matches!(self.get_value("client_min_messages"), "warning" | "error")
+    }
+
+    /// Returns whether `client_min_messages` lets warnings through.
+    pub fn accepts_warnings(&self) -> bool {
+        self.get_value("client_min_messages") != "error"
     }
 
     /// Makes `namespace` the whole search path.

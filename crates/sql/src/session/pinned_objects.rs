@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use futures::lock::{Mutex as AsyncMutex, MutexGuard};
 
@@ -13,24 +14,23 @@ type ObjectName = (String, String);
 #[derive(Clone, Debug, Default)]
 pub struct PinnedObjects {
     objects: Arc<Mutex<BTreeMap<ObjectName, Box<dyn Any + Send + Sync>>>>,
-    read_time: Arc<AsyncMutex<ReadTime>>,
+    read_time: Arc<AsyncMutex<Option<ReadTime>>>,
 }
 
-/// The moment at which all pinned objects were current, in Unix milliseconds.
-#[derive(Clone, Copy, Debug, Default)]
-pub enum ReadTime {
-    /// No object is pinned.
-    #[default]
-    Unset,
-    /// No pinned table is known to have changed since, so it may advance.
-    Open(i64),
-    /// A pinned table has changed since.
-    Fixed(i64),
+/// The moment at which all pinned tables were current.
+#[derive(Clone, Copy, Debug)]
+pub struct ReadTime {
+    /// That moment, in Unix milliseconds.
+    pub unix_ms: i64,
+    /// A time that is not after it.
+    pub read_at: Instant,
+    /// Whether a pinned table is known to have changed since. Otherwise it may advance.
+    pub is_fixed: bool,
 }
 
 impl PinnedObjects {
     /// The caller holds the lock while it pins a further object.
-    pub async fn lock_read_time(&self) -> MutexGuard<'_, ReadTime> {
+    pub async fn lock_read_time(&self) -> MutexGuard<'_, Option<ReadTime>> {
         self.read_time.lock().await
     }
 

@@ -3,15 +3,19 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shoal_core::{Error, Result, qualify_namespace, split_namespace};
+use shoal_core::{Error, ErrorKind, Result, Snapshots, qualify_namespace, split_namespace};
 
 use crate::{
-    OnConflict, Query, Session, Statement, TEMPORARY_NAMESPACE, TableDefinition, TemporaryObjects,
-    Write, WriteAction, parse,
+    OnConflict, Query, RowClause, Session, Statement, TEMPORARY_NAMESPACE, TableDefinition,
+    TemporaryObjects, Write, WriteAction, parse,
 };
 
 /// The temporary table that has the rows of a [`StagedWrite`].
 pub const STAGED_TABLE: &str = "$staged";
+/// The temporary table that has the changes of the `DELETE`, `UPDATE` and `MERGE` statements of a batch.
+pub const CHANGE_LOG_TABLE: &str = "$change_log";
+/// The rows that such a batch removes from its table, and those that it adds.
+pub const NET_CHANGES_TABLE: &str = "$net_changes";
 
 /// What a transaction has written to a catalog.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,6 +54,24 @@ pub enum StagedKind {
     Create(OnConflict, TableDefinition),
     /// It adds the staged rows.
     Append,
+    /// It is a driver's batch, which adds the staged rows and applies the changes of [`CHANGE_LOG_TABLE`].
+    Batch(Option<BatchedChanges>),
+}
+
+impl StagedKind {
+    /// Returns whether the write drops or replaces the table, and not only some of its rows.
+    pub fn discards_table(&self) -> bool {
+        matches!(self, Self::Drop | Self::Create(..))
+    }
+}
+
+/// Describes the `DELETE`, `UPDATE` and `MERGE` statements of a batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BatchedChanges {
+    /// Their command, if all have the same. It selects the table's isolation level.
+    pub command: Option<String>,
+    /// The table's snapshot before the first of them. A later commit conflicts with the batch.
+    pub read_snapshots: Snapshots,
 }
 
 /// Decides what the name of a [`StagedWrite`] denotes.
@@ -70,7 +92,7 @@ pub enum StagedPhase {
 
 impl StagedWrite {
     /// Returns whether `write` names the same table, as far as that is known without the catalog.
-    fn is_target(&self, session: &Session, write: &Write) -> bool {
+    pub fn is_target(&self, session: &Session, write: &Write) -> bool {
         write.name.last() == Some(&self.name)
             && match &write.name[..] {
                 [_] => {
@@ -94,31 +116,87 @@ impl TemporaryObjects {
             Arc::make_mut(staged).phase = phase;
         }
     }
+
+    /// Sets the staged write and its rows aside, so that a batch can continue with another table.
+    pub fn suspend_staged_write(&mut self) -> Option<Arc<StagedWrite>> {
+        let staged = self.staged_write.take()?;
+        for table in [STAGED_TABLE, CHANGE_LOG_TABLE] {
+            self.move_object(table, &format_suspended_name(table, &staged.namespace, &staged.name));
+        }
+        Some(staged)
+    }
+
+    /// Undoes [`Self::suspend_staged_write`]. No other write may be staged.
+    pub fn resume_staged_write(&mut self, staged: Arc<StagedWrite>) {
+        for table in [STAGED_TABLE, CHANGE_LOG_TABLE] {
+            self.move_object(&format_suspended_name(table, &staged.namespace, &staged.name), table);
+        }
+        self.staged_write = Some(staged);
+    }
+
+    fn move_object(&mut self, old_name: &str, new_name: &str) {
+        if let Some(object) = self.remove_object(old_name) {
+            self.insert_object(new_name, object);
+        }
+    }
+}
+
+fn format_suspended_name(table: &str, namespace: &str, name: &str) -> String {
+    format!("{table}/{namespace}/{name}")
 }
 
 impl Session {
+    /// Fails if a write to the table `name` is suspended, whose rows no statement can see.
+    pub fn check_suspended_write(&self, namespace: &str, name: &str) -> Result<()> {
+        if !self.has_temporary_objects()
+            || self
+                .find_temporary_object(&format_suspended_name(STAGED_TABLE, namespace, name))
+                .is_none()
+        {
+            return Ok(());
+        }
+        let message =
+            format!("the batch must commit its changes of {name:?} before this statement");
+        Err(Error::new(ErrorKind::ActiveTransaction, message))
+    }
+
     /// Returns what the current transaction has written to a catalog.
     pub fn get_staged_write(&self) -> Option<&StagedWrite> {
         self.temporary_objects.as_ref()?.staged_write.as_deref()
     }
 
-    /// Returns whether [`STAGED_TABLE`] has any row.
+    /// Returns the row changes of the open batch, if it has any.
+    pub fn get_batched_changes(&self) -> Option<&BatchedChanges> {
+        match &self.get_staged_write()?.kind {
+            StagedKind::Batch(changes) => changes.as_ref(),
+            _ => None,
+        }
+    }
+
+    /// Returns whether [`STAGED_TABLE`] or [`CHANGE_LOG_TABLE`] has any row.
     pub fn has_staged_rows(&self) -> bool {
-        let table = self.find_temporary_object(STAGED_TABLE).and_then(|it| it.get_table());
-        table.is_some_and(|it| it.size_bytes > 0)
+        [STAGED_TABLE, CHANGE_LOG_TABLE].iter().any(|name| {
+            let table = self.find_temporary_object(name).and_then(|it| it.get_table());
+            table.is_some_and(|it| it.size_bytes > 0)
+        })
     }
 
     pub(super) fn is_committing_staged_write(&self) -> bool {
         self.get_staged_write().is_some_and(|it| it.phase == StagedPhase::Committing)
     }
 
-    /// Returns [`STAGED_TABLE`] if the rows of `write` belong there.
+    /// Returns [`STAGED_TABLE`] if the rows of `write` belong there, or in [`CHANGE_LOG_TABLE`].
     pub(super) fn find_staged_target(&self, write: &Write) -> Option<&'static str> {
         let staged = self.get_staged_write()?;
         let is_staged = match (&staged.phase, &write.action) {
             (StagedPhase::Creating { .. }, WriteAction::CreateTable { .. }) => true,
             (StagedPhase::Open, WriteAction::Insert | WriteAction::Tune { .. }) => {
                 !matches!(staged.kind, StagedKind::Drop) && staged.is_target(self, write)
+            }
+            (StagedPhase::Open, WriteAction::ChangeRows { command, .. }) => {
+                let changes = self.get_batched_changes();
+                changes.is_some_and(|it| it.command.as_ref().is_none_or(|it| it == command))
+                    && staged.is_target(self, write)
             }
             _ => false,
         };
@@ -129,9 +207,25 @@ impl Session {
     pub fn create_commit_query(&self) -> Result<Query> {
         let staged =
             self.get_staged_write().ok_or_else(|| Error::internal("no write is staged"))?;
+        let mut source_table = STAGED_TABLE;
         let action = match staged.kind.clone() {
             StagedKind::Drop => WriteAction::Drop { is_view: false, is_optional: false },
-            StagedKind::Append => WriteAction::Insert,
+            StagedKind::Append | StagedKind::Batch(None) => WriteAction::Insert,
+            StagedKind::Batch(Some(changes)) => {
+                source_table = NET_CHANGES_TABLE;
+                let value_count =
+                    self.get_temporary_objects()?.get_object(STAGED_TABLE)?.schema.fields().len();
+                let mut commands = ["DELETE", "UPDATE", "MERGE"].into_iter();
+                WriteAction::ChangeRows {
+                    command: commands
+                        .find(|it| changes.command.as_deref() == Some(it))
+                        .unwrap_or("COMMIT"),
+                    clauses: vec![
+                        RowClause::Delete,
+                        RowClause::Insert { columns: Vec::new(), value_count },
+                    ],
+                }
+            }
             StagedKind::Create(on_conflict, definition) => WriteAction::CreateTable {
                 // Skipping would discard the rows. A replacement fails unless the name is still free.
                 on_conflict: match on_conflict {
@@ -143,7 +237,7 @@ impl Session {
         };
         let (catalog, namespace) = split_namespace(&staged.namespace);
         let name = [self.get_catalog_name(catalog), namespace, &staged.name].map(str::to_owned);
-        let source = format!("SELECT * FROM {TEMPORARY_NAMESPACE}.\"{STAGED_TABLE}\"");
+        let source = format!("SELECT * FROM {TEMPORARY_NAMESPACE}.\"{source_table}\"");
         let Some(Statement::Query(mut query)) = parse(&source)?.pop() else {
             return Err(Error::internal("the source of a staged write is not a query"));
         };

@@ -102,7 +102,7 @@ impl SavedRows {
         Ok(reader.map_err(report_encoding_error)?.schema())
     }
 
-    /// Adds `other`. If the inline rows become too large, they move to a file under the unused `file_id`.
+    /// Adds `other` after all rows. If the inline rows become too large, they move to a file under the unused `file_id`.
     pub(super) async fn append_rows(
         &mut self,
         other: Self,
@@ -112,6 +112,10 @@ impl SavedRows {
     ) -> Result<()> {
         if other.row_count == 0 {
             return Ok(());
+        }
+        // The inline rows are the last, and a row keeps its index.
+        if !other.files.is_empty() && !self.inline.is_empty() {
+            self.write_inline_rows(ledger, file_id).await?;
         }
         let mut batches = decode_stream(&self.inline, None, schema)?;
         batches.extend(decode_stream(&other.inline, None, schema)?);

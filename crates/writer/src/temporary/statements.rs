@@ -11,8 +11,9 @@ use shoal_functions::decimals::ARROW_SCALE_KEY;
 use shoal_ledger::Ledger;
 use shoal_planner::{PlanRef, WriteOperator, WritePhase};
 use shoal_sql::{
-    ColumnRule, Dialect, STAGED_TABLE, Session, TRINO_TYPE_KEY, TemporaryContents, TemporaryObject,
-    TemporaryObjects, TemporaryView, UPLOAD_TABLE, Write, WriteAction,
+    CHANGE_LOG_TABLE, ColumnRule, Dialect, STAGED_TABLE, Session, TRINO_TYPE_KEY,
+    TemporaryContents, TemporaryObject, TemporaryObjects, TemporaryView, UPLOAD_TABLE, Write,
+    WriteAction,
 };
 
 use super::SavedRows;
@@ -140,6 +141,7 @@ pub async fn apply_temporary_write(
 ) -> Result<TemporaryObjects> {
     let mut objects = session.get_temporary_objects()?.clone();
     objects.remove_object(UPLOAD_TABLE);
+    let name = if write.changes_rows() { CHANGE_LOG_TABLE } else { name };
     let existing = objects.remove_object(name);
     let (name, object) = match (&write.action, existing) {
         (WriteAction::CreateTable { definition, .. }, _) if name != STAGED_TABLE => {
@@ -165,11 +167,14 @@ pub async fn apply_temporary_write(
             let schema = Arc::new(Schema::new_with_metadata(fields, source.metadata().clone()));
             (name, TemporaryObject { schema, contents: TemporaryContents::View(view) })
         }
-        (WriteAction::Insert | WriteAction::CreateTable { .. }, Some(object)) => {
+        (
+            WriteAction::Insert | WriteAction::CreateTable { .. } | WriteAction::ChangeRows { .. },
+            Some(object),
+        ) => {
             let mut all_rows = SavedRows::from_object(&object)?;
             let schema = match name {
                 // Its scales are those of the Iceberg table.
-                STAGED_TABLE => object.schema.clone(),
+                STAGED_TABLE | CHANGE_LOG_TABLE => object.schema.clone(),
                 _ => widen_arrow_scales(&object.schema, &rows, ledger).await?,
             };
             all_rows.append_rows(rows, &schema, ledger, file_id).await?;

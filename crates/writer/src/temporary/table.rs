@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch};
-use arrow::datatypes::SchemaRef;
+use arrow::array::{AsArray, Int64Array, RecordBatch};
+use arrow::datatypes::{Schema, SchemaRef};
 use async_trait::async_trait;
 use bytes::Bytes;
 use datafusion::catalog::{Session, TableProvider};
@@ -38,6 +38,8 @@ pub struct SavedTable {
     pub schema: SchemaRef,
     /// Its rows.
     pub rows: SavedRows,
+    /// Whether `schema` has a further, last column with the index of each row.
+    pub has_row_indexes: bool,
 }
 
 /// The plan of [`WritePhase::ReadSavedRows`].
@@ -45,15 +47,53 @@ pub struct SavedTable {
 struct SavedScan {
     files: Vec<ResultFile>,
     inline: Bytes,
-    projection: Vec<usize>,
+    projection: Projection,
+}
+
+/// The columns that a scan returns.
+#[derive(Serialize, Deserialize)]
+struct Projection {
+    stored_columns: Vec<usize>,
+    /// The output column that has the index of each row.
+    index_column: Option<usize>,
+}
+
+impl Projection {
+    /// `first_row` is the index of the first row of `stream` in its table.
+    fn decode_rows(
+        &self,
+        stream: &Bytes,
+        mut first_row: u64,
+        schema: &SchemaRef,
+    ) -> Result<Vec<RecordBatch>> {
+        let Some(index_column) = self.index_column else {
+            return decode_stream(stream, Some(&self.stored_columns), schema);
+        };
+        let mut fields = schema.fields().to_vec();
+        fields.remove(index_column);
+        let batches =
+            decode_stream(stream, Some(&self.stored_columns), &Arc::new(Schema::new(fields)))?;
+        let add_indexes = |batch: RecordBatch| {
+            let indexes = (first_row as i64..).take(batch.num_rows());
+            first_row += batch.num_rows() as u64;
+            let mut columns = batch.columns().to_vec();
+            columns.insert(index_column, Arc::new(Int64Array::from_iter_values(indexes)));
+            RecordBatch::try_new(schema.clone(), columns).map_err(report_encoding_error)
+        };
+        batches.into_iter().map(add_indexes).collect()
+    }
 }
 
 impl SavedTable {
-    fn plan_scan(&self, projection: Vec<usize>) -> Result<PlanRef> {
-        let schema = Arc::new(self.schema.project(&projection).map_err(report_encoding_error)?);
+    fn plan_scan(&self, mut columns: Vec<usize>) -> Result<PlanRef> {
+        let schema = Arc::new(self.schema.project(&columns).map_err(report_encoding_error)?);
+        let is_index = |it: &usize| self.has_row_indexes && it + 1 == self.schema.fields().len();
+        let index_column = columns.iter().position(is_index);
+        columns.retain(|it| !is_index(it));
+        let projection = Projection { stored_columns: columns, index_column };
         let SavedRows { files, inline, row_count, .. } = self.rows.clone();
         if files.is_empty() {
-            let batches = decode_stream(&inline, Some(&projection), &schema)?;
+            let batches = projection.decode_rows(&inline, 0, &schema)?;
             let source = MemorySourceConfig::try_new_exec(&[batches], schema, None);
             return Ok(source.map_err(report_encoding_error)?);
         }
@@ -110,6 +150,11 @@ pub(crate) fn read_saved_rows(
 ) -> Result<BatchStream> {
     let SavedScan { files, inline, projection } =
         postcard::from_bytes(plan).map_err(report_encoding_error)?;
+    let (mut first_rows, mut inline_first_row) = (HashMap::new(), 0);
+    for file in &files {
+        first_rows.insert(file.key.clone(), inline_first_row);
+        inline_first_row += file.row_count;
+    }
     let files: HashMap<_, _> = files.into_iter().map(|it| (it.key.clone(), it)).collect();
     let find_files = move |urls: RecordBatch| {
         let urls = urls.column(0).as_string::<i32>().iter().flatten();
@@ -128,8 +173,9 @@ pub(crate) fn read_saved_rows(
         async { read.await.map_err(report_encoding_error).flatten().map_err(wrap_error) }
     };
     let decode_file = move |(file, content): (Option<ResultFile>, Bytes)| -> Result<_> {
+        let first_row = file.as_ref().map_or(inline_first_row, |it| first_rows[&it.key]);
         let content = file.map_or(Ok(content.clone()), |it| it.decompress_content(content))?;
-        Ok(stream::iter(decode_stream(&content, Some(&projection), &schema)?).map(Ok))
+        Ok(stream::iter(projection.decode_rows(&content, first_row, &schema)?).map(Ok))
     };
     let contents =
         urls.map_ok(find_files).try_flatten().map_ok(read_file).try_buffered(READ_CONCURRENCY);

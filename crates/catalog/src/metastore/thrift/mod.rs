@@ -7,6 +7,7 @@ mod value;
 
 use std::sync::Arc;
 
+use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use datafusion::logical_expr::Operator;
 use shoal_core::Result;
@@ -120,6 +121,12 @@ impl Metastore for ThriftCatalog {
             return Ok(Lookup::Absent);
         };
         decode_table(&table).resolve_format(&format!("{namespace}.{name}"))
+    }
+
+    async fn find_declared_schema(&self, namespace: &str, name: &str) -> Result<Option<SchemaRef>> {
+        let table = self.find_table(namespace, name).await?;
+        Ok(table
+            .and_then(|it| decode_table(&it).find_declared_schema(&format!("{namespace}.{name}"))))
     }
 
     async fn list_namespaces(&self) -> Result<Vec<String>> {
