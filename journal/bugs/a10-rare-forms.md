@@ -19,17 +19,30 @@
 
 **Cost.** A materialised `WITH` query takes only the conditions that all its references have.
 
+## Fixed later
+
+| Bug | Cause | Fix |
+|---|---|---|
+| K20: a recursive `UNION` dropped a `numeric`'s trailing zeros | DataFusion's operator compares whole rows by their bytes, so the values were normalised | It runs `UNION ALL`, and `NewRowFilter` on both terms compares normalised copies |
+| `(a, b) > ALL (…)` was refused | The comparison takes one key | It is `false NOT IN (SELECT (a, b) > (x, y) …)`, which tests each pair |
+| `substring … SIMILAR` was refused | PostgreSQL's translation mixes greedy and non-greedy parts | Each part has its own automaton. 400 random patterns on 8 texts agree with PostgreSQL 18 |
+| A correlated, volatile `WITH` query was refused | It cannot be materialised | With one direct reference, it is a derived table |
+
+Their records are in `rare_forms.slt`. The filter keeps the same hash table as DataFusion's, plus a copy of each batch's `numeric` columns.
+
 ## Still open
 
-Each has its expected failure again, in `sql/test_known_dialect_differences.py`.
+Each has its expected failure in `sql/test_known_dialect_differences.py`. For the first three, PostgreSQL's answer and the one that the manual of `1ef05d79` states exclude each other,
+so any fix silently changes the results of programs that follow that manual.
 
-| Bug | What was considered |
+| Bug | What PostgreSQL's answer would break |
 |---|---|
-| K17: a volatile join key is evaluated for each row, not each pair | [An earlier fix](wrong-4-volatile-calls.md) did that, and made salted joins quadratic. For `floor(random() * n)`, joining all `n` keys and keeping a pair if its own draw matches would be exact and linear. But a salted join would then lose and repeat rows, as in PostgreSQL, and the manual of `1ef05d79` promises that it does not. Not built |
-| K18: a `UNION` of rows has its first operand's field names | An Arrow column has one set of names. It needs a hidden field for the names, or a type that `to_json` refuses. Not built |
-| K20: a recursive `UNION` drops a `numeric`'s trailing zeros | DataFusion's operator compares whole rows by their bytes, so it needs one of Shoal's own. Not built |
-| K20: `IS NULL` of a table's struct ignores its fields | Clients are told that the column is `json`, for which PostgreSQL does the same. A change would alter existing filters |
-| K19: two anomalies of grouping sets | PostgreSQL contradicts itself there: see [wrong-80](wrong-80-grouping-set-key-matching.md) |
+| K17: a volatile join key is evaluated for each row, not each pair | [An earlier fix](wrong-4-volatile-calls.md) did that, and was undone because salted joins became quadratic. Even a linear one would make them lose and repeat rows, as in PostgreSQL |
+| K18: a `UNION` of rows has its first operand's field names | `to_json(r) ->> 'a'` would become NULL for the second operand's rows. An Arrow result and a new table also have one set of names for a column. Not built |
+| K20: `IS NULL` of a table's struct ignores its fields | `DELETE … WHERE stop IS NULL` would remove more rows, and `IS NOT NULL` would drop each struct with one NULL field. Clients are told that the column is `json`, for which PostgreSQL answers as Shoal does |
+| K19: two anomalies of grouping sets | They are [bugs of PostgreSQL 18.6](wrong-80-grouping-set-key-matching.md). On an empty table it gives NULL for `count(*) + 1` beside the key `1`, and its plan for `ORDER BY 2, 1` has one sort key. Copying that would replace right answers with wrong ones |
+
+A materialised `WITH` query in a `CASE` branch that is not taken is still evaluated, since it moves to the plan's root. No fix was tried.
 
 ## Leads
 

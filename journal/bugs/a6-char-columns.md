@@ -38,8 +38,31 @@ Two neighbours were fixed with them. `greatest` and `least` returned the last of
 
 **Cost.** Arrow clients see the key `shoal.column_rule` in the metadata of such a column. `greatest` of floats, `numeric`, intervals and `jsonb` computes a key for each value, which was not timed.
 
-**Open.** `1ef05d79` recorded no `varchar`, so nothing tells it from `text` in its tables. A declared `text[]` has the Arrow type of an inferred one, which must be trimmed. A map is printed unpadded.
+**Open.** `1ef05d79` recorded no `varchar`, so nothing tells it from `text` in its tables. No fix is possible: either guess is wrong for the other type.
 
 **A regression that the full tests found.** After the rules for arrays were rewritten, a subscript took `char(n)` only from the array's own type. Hive and Delta tables declare it on the element's field, so `codes[1] = 'a   '` was false. The subscript reads both again (`test_char_column_equals_a_padded_value`).
 A tester (a model) then found 20 of 45 expressions on such an array false for a padded value. The column's type now takes `char(n)` from its element, which fixes those of PostgreSQL's dialect (`test_char_arrays.py`).
-**Open:** 11 of Trino's dialect, among them `contains`, `array_max`, `slice`, `||` and the field of an element. No fix was tried for them.
+
+## Trino's dialect, and arrays of Shoal's own tables
+
+**Found** by a tester (a model): 11 expressions on a Delta array, such as `contains`, `slice` and `||`, were false for a padded value. So were `max(code)` and `coalesce(code, 'x')`.
+
+**Cause.** That dialect derives each type from `TrinoType`, which had no `char(n)`. Only a subscript, a row and a union copied the modifier by hand.
+
+**Fix.** `TrinoType::Char` replaces those three copies, so every signature, lambda and aggregate passes the type on at any depth. A conversion to it trims, and results show `varchar`.
+Beside a `varchar`, a Hive or Delta value stays `char(n)`, as in Trino 434. One of Shoal's own tables becomes `varchar`, as which Trino reads it, so that no other value loses its spaces.
+
+| Also found by comparing neighbours | Fix |
+|---|---|
+| `ARRAY[c]` became `text[]` in a new table, and `char(n)[]` was refused | The rule applies to arrays |
+| `codes = '{"a "}'` trimmed the literal and not its elements | The literal is parsed first |
+| In PostgreSQL's dialect, a Delta map's entries and a field of `ROW(…)` were `text`, and a `UNION` of rows padded all to one length | They have the type, and a row's field has no length |
+| A declared `text[]` was trimmed | It has its own Arrow type, and an inferred array beside `char(n)` is described as `varchar[]` |
+| A map was printed unpadded | `PAD_ENTRIES` |
+
+**Checked** on 122 expressions, each with a padded and an unpadded value. Trino 434 rejects 3, and the others agree with it.
+
+**Tests.** `catalogs/test_char_arrays.py` and `writes/test_char_columns.py`.
+
+**Cost.** A comparison of a nested `varchar` column with a nested `char(n)` copies it row by row. In Trino's dialect, `max` and the like trim a column of Shoal's own tables first. Neither was timed.
+A column that `CREATE TABLE … AS` takes from a row's field has no length.

@@ -29,8 +29,7 @@ A first version let a comparison in an upper join's `ON` make a lower join inner
 
 **What failed.** An exact comparison of a date with an instant differed from Trino, whose optimiser takes the instant's own day. The shortest digits of a `real` differed from Java 17's in 1,136 of 3,000 values; now none do.
 
-**Open.** Those kinds, and offsets before 1970. Trino has two editions of the time zone database: `from_iso8601_timestamp('0012')` in Amsterdam is read at +00:19:32 and printed at +00:17:30, as 23:57:58 of the day before.
-Shoal has the edition that Trino prints by. Matching both needs the other one's data. Both bugs have expected failures.
+**Open.** Those kinds. [Offsets before 1970](a7-offsets-and-constant-instants.md) have since been fixed.
 Map order and the sketches of `approx_*` are not defined by Trino. A stored Trino view that PostgreSQL's dialect reads still uses UTC, as `docs/views.md` says.
 
 **Generated queries.** The grammar has early years and NULL in `min_by(x, y, n)` again, and now the constructs above. Every difference is that of the offsets, in Amsterdam.
@@ -57,4 +56,7 @@ A node of `1ef05d79` does not know `shoal.locale`, so only another locale than `
 | A row with NULL matches under `'a' = 'b' OR …` or in an outer join's `ON` | Trino's optimiser makes those conjuncts too | The conjuncts are found in the plan |
 
 **More conjuncts.** 32 further probes against Trino 434 showed how its optimiser moves a conjunct: into both operands of `INTERSECT` and `EXCEPT`, below a window that it partitions, through `coalesce` with NULL, and through
-a projection to an outer join, which it makes inner if the conjunct is not true for NULLs. `filtered_lookups.rs` now does the same. It does not remove unused aggregates first, as Trino does, which is the remaining expected failure.
+a projection to an outer join, which it makes inner if the conjunct is not true for NULLs. `filtered_lookups.rs` now does the same.
+It also ignores unused aggregates, and takes a function of NULL for NULL unless Trino's accepts one. 45 of 49 further probes agree.
+In the others, Trino's optimiser does not fold `greatest`, `least`, a bound of `BETWEEN` or an equality of rows, and Shoal has by then expanded them to the comparisons that it does fold.
+A marker around them would change the keys by which `GROUP BY` matches expressions, and stop `BETWEEN` from pruning, so it was not built. Shoal's answer there is that of standard SQL.

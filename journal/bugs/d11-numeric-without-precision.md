@@ -8,7 +8,7 @@
 Any other value must keep nine significant digits, as for an Arrow client.
 
 A column that `CREATE TABLE … AS` computes has the same rule at its own scale. A tester (a model) had found that one from `sum(bigint)` stored a later 12.345 as 12.
-At a scale below 19, an expression such as `total * 1.07` is rounded without that minimum, which would refuse most arithmetic. Giving the column 20 places would refuse sums from 10^18.
+Giving the column 20 places would refuse sums from 10^18.
 
 **Tried.** No scale holds all of PostgreSQL's values, and other engines would read a string column as text. So the tester's script, which expects the value back, gets the error instead.
 
@@ -16,6 +16,18 @@ The first fix refused every value with over 20 places. A tester (a model) found 
 
 **Cost.** A computed column refuses literals and copied values that were rounded before. Its values are converted to `numeric` and back when they are written.
 
-**Open.** Computed values are rounded to the column's scale. An error there would fail ordinary statements, depending on their data. The origin of a value is read from the syntax, so a literal behind a subquery or a function counts as copied or computed.
+**A second fix.** Below a scale of 19, an expression was still rounded: `total * 1.07` stored a whole number in a column from `sum(bigint)`. Such a column now refuses every value that it would change.
+At any scale, so does a value whose type has a fixed scale, such as a column of `numeric(38, 25)`. This refuses arithmetic that ran before, with an error that names the column and the remedy.
+
+**Open.** At a scale of 19 or 20, a quotient is rounded: `1 / 30000.0` has 24 places in PostgreSQL. No fix exists within Iceberg:
+
+| Option | Why not |
+|---|---|
+| Refuse it | The first fix did. It fails `CREATE TABLE … AS SELECT a / b`, which the released manual supports, for any quotient below 0.0001 |
+| A greater scale | A decimal has 38 digits, and a quotient's scale has no bound. Each added place refuses a digit before the point |
+| Raise the scale when a value needs it | Iceberg's schema evolution changes only a decimal's precision |
+| Text, or a second column for the other digits | Other engines would read another type or another value |
+
+The script's `0.000000000000000000012345` is past the column's stated limit, so its refusal is the intended outcome.
 
 **Tests.** `test_numeric_without_precision_is_not_rounded` and the six after it in `python/tests/writes/test_assignments.py`.

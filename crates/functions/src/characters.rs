@@ -3,9 +3,13 @@
 use std::iter::repeat_n;
 use std::sync::Arc;
 
-use arrow::array::{Array, AsArray, ListArray, ListBuilder, StringViewArray, StringViewBuilder};
+use arrow::array::{
+    Array, ArrayRef, AsArray, ListArray, ListBuilder, MapArray, StringViewArray, StringViewBuilder,
+    StructArray,
+};
 use arrow::compute::{cast, interleave};
 use arrow::datatypes::{DataType, Int32Type};
+use datafusion::common::Result;
 use itertools::Itertools;
 use shoal_core::ErrorKind;
 
@@ -89,13 +93,19 @@ pub const MATCH_PADDING: Kernel = Kernel::new("pg.match_padding", |arguments| {
 });
 /// `(text, literal length) -> text`: appends spaces to a text that is shorter than `length`.
 pub const PAD_SPACES: Kernel = Kernel::new("pg.pad_spaces", |arguments| {
-    let length: usize = arguments.get_literal(1).parse().unwrap_or_default();
-    check_result_bytes("the padding of char(n)", length)?;
-    format_each(&arguments.get_texts(0)?, |output, text| {
-        output.push_str(text);
-        output.extend(repeat_n(' ', length.saturating_sub(text.chars().count())));
-        Ok(())
-    })
+    pad_texts(&arguments.get_texts(0)?, arguments.get_literal(1).parse().unwrap_or_default())
+});
+/// `(map, literal length, literal length) -> map`: [`PAD_SPACES`] for the keys and the values. Each may be an
+/// array, and is unchanged if its length is 0.
+pub const PAD_ENTRIES: Kernel = Kernel::new("pg.pad_entries", |arguments| {
+    let maps = cast(&arguments.get_array(0)?, arguments.return_type)?;
+    let (field, offsets, entries, nulls, is_sorted) = maps.as_map().clone().into_parts();
+    let (fields, columns, _) = entries.into_parts();
+    let columns = columns.iter().zip(1..).map(|(column, index)| {
+        pad_elements(column, arguments.get_literal(index).parse().unwrap_or_default())
+    });
+    let entries = StructArray::try_new(fields, columns.try_collect()?, None)?;
+    Ok(Arc::new(MapArray::try_new(field, offsets, entries, nulls, is_sorted)?))
 });
 /// `(text, literal length, literal column name) -> text`: removes the trailing spaces, and fails if the rest is
 /// longer than `length`.
@@ -138,6 +148,27 @@ pub const SPLIT: Kernel = Kernel::new("pg.split", |arguments| {
     }
     Ok(Arc::new(results.finish()))
 });
+
+fn pad_texts(texts: &StringViewArray, length: usize) -> Result<ArrayRef> {
+    check_result_bytes("the padding of char(n)", length)?;
+    format_each(texts, |output, text| {
+        output.push_str(text);
+        output.extend(repeat_n(' ', length.saturating_sub(text.chars().count())));
+        Ok(())
+    })
+}
+
+fn pad_elements(values: &ArrayRef, length: usize) -> Result<ArrayRef> {
+    if length == 0 {
+        return Ok(Arc::clone(values));
+    } else if let Some(lists) = values.as_list_opt::<i32>() {
+        let (field, offsets, elements, nulls) = lists.clone().into_parts();
+        let elements = pad_elements(&elements, length)?;
+        return Ok(Arc::new(ListArray::try_new(field, offsets, elements, nulls)?));
+    }
+    let padded = pad_texts(cast(values, &DataType::Utf8View)?.as_string_view(), length)?;
+    Ok(cast(&padded, values.data_type())?)
+}
 
 fn trim_spaces(texts: StringViewArray) -> StringViewArray {
     if !texts.iter().flatten().any(|it| it.ends_with(' ')) {

@@ -69,7 +69,7 @@ fn create_converter(data_type: &DataType, column_count: usize) -> Result<RowConv
 }
 
 /// Evaluates [`CANONICALIZE`]: normalises floats, and sorts the entries of maps by their keys.
-pub(super) fn canonicalize_values(values: &ArrayRef) -> Result<ArrayRef> {
+pub fn canonicalize_values(values: &ArrayRef) -> Result<ArrayRef> {
     Ok(match values.data_type() {
         data_type if !contains_map(data_type) => floats::normalize_floats(values),
         DataType::List(_) => {

@@ -58,9 +58,8 @@ impl ColumnRule {
                         Kind::Interval | Kind::Time | Kind::Timestamp | Kind::TimestampTz
                     )
             }
-            Self::CharLength(_) | Self::Jsonb | Self::Varchar => {
-                kind == Kind::Text && !field.data_type().is_nested()
-            }
+            Self::CharLength(_) => kind == Kind::Text,
+            Self::Jsonb | Self::Varchar => kind == Kind::Text && !field.data_type().is_nested(),
             Self::UnconstrainedNumeric | Self::FixedScale(_) => kind.is_numeric(),
         };
         if is_applicable {

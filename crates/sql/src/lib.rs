@@ -56,4 +56,4 @@ pub use tables::views::creation::{CREATION_BINDING_KEY, CreationBinding};
 pub use tables::views::{View, ViewText};
 pub use tables::{Relation, TableName, TableResolver};
 pub use types::trino::list_function_names as list_trino_functions;
-pub use types::{Reference, create_text_parameter_type};
+pub use types::{Reference, create_text_array_parameter_type, create_text_parameter_type};

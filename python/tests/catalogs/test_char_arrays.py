@@ -1,4 +1,4 @@
-"""Operations on a Delta table's `array<char(4)>` ignore trailing spaces."""
+"""Operations on a Delta table's arrays and maps of `char(4)` ignore trailing spaces."""
 
 import pyarrow as pa
 import pytest
@@ -16,6 +16,12 @@ POSTGRES_CONDITIONS = [
     "(array_replace(codes, 'a   ', 'b'))[1] = 'b'",
     "(array_append(codes, 'b'))[1] = 'a   '",
     "(codes || codes)[1] = 'a   '",
+    "codes = '{\"a   \"}' AND codes @> '{\"a   \"}'",
+    "(coalesce('{\"a  \"}', codes))[1] = 'a'",
+    "(pairs[1]).code = 'a   '",
+    "entries['a   '] = 'a   '",
+    "(map_extract(entries, 'a   '))[1] = 'a   '",
+    "(ROW(codes[1], 1)).f1 = 'a   '",
 ]
 TRINO_CONDITIONS = [
     "contains(codes, 'a   ')",
@@ -24,21 +30,42 @@ TRINO_CONDITIONS = [
     "array_max(codes) = 'a   '",
     "slice(codes, 1, 1)[1] = 'a   '",
     "(codes || codes)[1] = 'a   '",
+    "reverse(array_sort(array_distinct(codes)))[1] = 'a   '",
+    "flatten(ARRAY[codes])[1] = 'a   '",
+    "codes = ARRAY['a   '] AND ARRAY['a   '] IN (codes, NULL)",
+    "ARRAY['a   '] IN (SELECT codes FROM db.t)",
+    "contains(ARRAY['a   '], codes[1]) AND arrays_overlap(codes, ARRAY['a   '])",
+    "cardinality(array_union(codes, ARRAY['a   '])) = 1",
+    "any_match(transform(pairs, it -> it.code), it -> it = 'a   ')",
+    "zip(codes, codes)[1][2] = 'a   '",
+    "pairs[1].code = 'a   ' AND contains(pairs, ROW('a   '))",
+    "entries['a   '] = 'a   ' AND element_at(entries, 'a   ') = 'a   '",
+    "map_entries(entries)[1][1] = 'a   '",
+    "coalesce(codes[1], 'x') = 'a   ' AND upper(codes[1]) = 'A '",
+    "(SELECT max(it) = 'a   ' FROM db.t CROSS JOIN UNNEST(codes) u (it))",
+    "(SELECT map_agg(codes[1], 1)['a   '] = 1 FROM db.t)",
+    "(SELECT count(*) = 1 FROM (SELECT codes FROM db.t UNION SELECT ARRAY['a   ']))",
+    "CAST(codes AS array(varchar))[1] <> 'a  '",
 ]
-KNOWN_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Trino's array functions drop char(n)"
-)
 
 
 @pytest.mark.parametrize(
-    ("dialect", "conditions"),
-    [("postgresql", POSTGRES_CONDITIONS), pytest.param("trino", TRINO_CONDITIONS, marks=KNOWN_BUG)],
+    ("dialect", "conditions"), [("postgresql", POSTGRES_CONDITIONS), ("trino", TRINO_CONDITIONS)]
 )
 def test_char_array_matches_a_padded_value(binary_directory, tmp_path, dialect, conditions):
-    metadata = {"__CHAR_VARCHAR_TYPE_STRING": "array<char(4)>"}
-    schema = pa.schema([pa.field("codes", pa.list_(pa.string()), metadata=metadata)])
+    text = pa.string()
+    columns = [
+        ("codes", pa.list_(text), "array<char(4)>"),
+        ("pairs", pa.list_(pa.struct({"code": text})), "array<struct<code:char(4)>>"),
+        ("entries", pa.map_(text, text), "map<char(4),char(4)>"),
+    ]
+    schema = pa.schema(
+        pa.field(name, data_type, metadata={"__CHAR_VARCHAR_TYPE_STRING": declared_type})
+        for name, data_type, declared_type in columns
+    )
+    rows = pa.table([[["a   "]], [[{"code": "a   "}]], [[("a   ", "a   ")]]], schema)
     with LocalNodes(binary_directory, tmp_path) as nodes:
-        write_deltalake(tmp_path / "warehouse/db/t", pa.table([[["a   "]]], schema))
+        write_deltalake(tmp_path / "warehouse/db/t", rows)
         with connect_postgres(nodes.start_node()) as connection:
             connection.execute(f"SET shoal.dialect = '{dialect}'")
             row = connection.execute(f"SELECT {', '.join(conditions)} FROM db.t").fetchone()

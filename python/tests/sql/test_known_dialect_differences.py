@@ -20,16 +20,12 @@ def node(binary_directory, tmp_path_factory):
 @pytest.mark.parametrize(
     "sql",
     [
-        "SELECT (2, 1) > ALL (SELECT 1, 2)",
-        """SELECT substring('abc' SIMILAR 'a#"b#"c' ESCAPE '#') = 'b'""",
         "SELECT CASE WHEN n = 0 THEN true ELSE (WITH c AS MATERIALIZED (SELECT 1 / m AS q FROM"
         " generate_series(0, 0) u (m)) SELECT q = 1 FROM c) END FROM generate_series(0, 0) t (n)",
-        "SELECT (WITH c AS (SELECT random() < 2 + n AS b) SELECT b FROM c)"
+        "SELECT (WITH c AS (SELECT random() < 2 + n AS b) SELECT c.b = d.b FROM c, c d)"
         " FROM generate_series(0, 0) t (n)",
     ],
     ids=[
-        "row_comparison_with_all",
-        "substring_similar",
         "untaken_with_query",
         "correlated_volatile_with_query",
     ],
@@ -46,8 +42,6 @@ def test_rare_syntax_is_accepted(node, sql):
         " JOIN generate_series(1, 1000) b ON a + floor(random() * 2) = b / 2000",
         "SELECT count(to_json(r) ->> 'b') = 1 FROM"
         " (SELECT t AS r FROM (SELECT 1 AS a) t UNION ALL SELECT t FROM (SELECT 2 AS b) t) u",
-        "WITH RECURSIVE r (x) AS (SELECT 1.50::numeric UNION SELECT x FROM r)"
-        " SELECT x::text = '1.50' FROM r",
         "SELECT stop IS NULL FROM trips",
         "SELECT count(*) = 0 FROM (SELECT 'all'::text, count(*) FROM trips WHERE false"
         " GROUP BY ROLLUP (1) HAVING 'all'::text IS NOT NULL) t",
@@ -55,7 +49,6 @@ def test_rare_syntax_is_accepted(node, sql):
     ids=[
         "volatile_join_key",
         "field_names_of_union",
-        "scale_in_recursive_union",
         "struct_of_null_fields",
         "constant_key_of_empty_rollup",
     ],

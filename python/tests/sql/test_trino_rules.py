@@ -177,9 +177,11 @@ def test_membership_in_a_simplified_filter_uses_equality(cluster, clause):
     assert run_statement(cluster, sql).rows == [[1]]
 
 
-UNCONVERTED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Trino makes the test a conjunct"
+CONVERTED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Trino does not make the test a conjunct"
 )
+COUNTS = "SELECT count(*) FILTER (WHERE {}) c, count(*) d FROM t"
+OUTER_JOIN = "SELECT n FROM t LEFT JOIN k ON {} AND a = n WHERE "
 RANKED = """SELECT a * r FROM (SELECT *, rank() OVER (PARTITION BY {}) r
     FROM (SELECT a, {{}} m FROM t)) WHERE m"""
 
@@ -209,11 +211,14 @@ RANKED = """SELECT a * r FROM (SELECT *, rank() OVER (PARTITION BY {}) r
         ("SELECT a FROM (SELECT n a, true m FROM k EXCEPT SELECT a, {} m FROM t) WHERE m", [2]),
         (RANKED.format("m"), [1]),
         (RANKED.format("a"), [1, 2]),
-        pytest.param(
-            "SELECT c FROM (SELECT count(*) FILTER (WHERE {}) c, count(*) d FROM t)",
-            [1],
-            marks=UNCONVERTED,
-        ),
+        (f"SELECT c FROM ({COUNTS})", [1]),
+        (f"SELECT c FROM ({COUNTS} UNION ALL SELECT 7, 8)", [1, 7]),
+        (f"SELECT c FROM ({COUNTS}) WHERE d > 0", [2]),
+        (OUTER_JOIN + "power(n, a) > 0", [1]),
+        (OUTER_JOIN + "CASE WHEN n > 0 THEN a END > 0", [1]),
+        (OUTER_JOIN + "coalesce(n, a) > 0 AND n + a IS NOT NULL", [1]),
+        (OUTER_JOIN + "a < 3 AND format('%s', n) <> ''", [1, 2]),
+        pytest.param(OUTER_JOIN + "a BETWEEN 0 AND n", [1, 2], marks=CONVERTED),
     ],
 )
 def test_membership_uses_equality_where_trino_makes_it_a_conjunct(cluster, query, expected):
@@ -222,15 +227,37 @@ def test_membership_uses_equality_where_trino_makes_it_a_conjunct(cluster, query
     assert sorted(it for (it,) in run_statement(cluster, sql).rows) == expected
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Trino parses by a second edition of the time zone database",
-)
 def test_parsed_time_before_1970_has_the_offset_of_trino(cluster):
     sql = "SELECT to_unixtime(from_iso8601_timestamp('1930-01-01'))"
     answer = fetch_answer(cluster.get_http_url(), Case(sql, time_zone="Europe/Amsterdam"))
     assert answer.rows == [[-1262305172.0]]
+
+
+@pytest.mark.parametrize(
+    ("expression", "expected"),
+    [
+        ("CAST(t AS timestamp)", "1938-07-01 01:30:00.000"),
+        ("minute(t) + timezone_minute(t)", 50),
+        ("date_format(t, '%H:%i')", "01:30"),
+        ("CAST(t AS varchar)", "1938-07-01 01:10:00 Europe/Amsterdam"),
+        ("CAST(t AS time)", "01:10:00.000"),
+        ("format('%s', t)", "1938-07-01T01:10+01:00[Europe/Amsterdam]"),
+    ],
+)
+def test_time_before_1970_is_computed_and_printed_by_different_offsets(
+    cluster, expression, expected
+):
+    instant = "TIMESTAMP '1938-07-01 00:10 UTC' AT TIME ZONE 'Europe/Amsterdam'"
+    sql = f"SELECT {expression} FROM (VALUES {instant}) v (t)"
+    assert run_statement(cluster, sql).rows == [[expected]]
+
+
+def test_constant_instants_of_one_day_differ_outside_utc(cluster):
+    first, second = "TIMESTAMP '2024-05-05 10:00 UTC'", "TIMESTAMP '2024-05-05 11:00 UTC'"
+    sql = f"""SELECT {first} < {second}, {first} = {second}, {first} IN (d, {second})
+        FROM (VALUES DATE '2024-05-06') v (d)"""
+    answer = fetch_answer(cluster.get_http_url(), Case(sql, time_zone="Europe/Berlin"))
+    assert answer.rows == [[True, False, False]]
 
 
 def test_escaped_brace_starts_no_possessive_quantifier(cluster):

@@ -150,6 +150,7 @@ def test_numeric_without_precision_is_not_rounded(connection):
         f"INSERT INTO {name} VALUES ({long_number})",
         f"INSERT INTO {name} VALUES (1 / 30000.0), ('-{long_number}'::numeric)",
         f"INSERT INTO {name} SELECT {long_number}",
+        f"INSERT INTO {name} SELECT abs(x) FROM (SELECT {long_number}::numeric(38, 21) AS x) s",
         f"UPDATE {name} SET list = ARRAY[{long_number}]",
     ]:
         with pytest.raises(errors.NumericValueOutOfRange, match="20 decimal places"):
@@ -190,7 +191,7 @@ def test_numeric_column_accepts_arithmetic(connection):
     expected = ["0.00003333333333333333", "1", "9.62100840336134453782", "96.21008403361344537815"]
     assert fetch_rows(connection, f"TABLE {name} ORDER BY 1") == [(Decimal(it),) for it in expected]
     with pytest.raises(errors.NumericValueOutOfRange, match=r'"v".*nine significant digits'):
-        connection.execute(f"INSERT INTO {name} SELECT * FROM (VALUES (1.2345e-20)) s")
+        connection.execute(f"INSERT INTO {name} SELECT * FROM (VALUES (1.2345e-20), (1)) s")
 
 
 @pytest.mark.parametrize("pattern", ["{}", "BEGIN; {}; COMMIT"])
@@ -201,9 +202,18 @@ def test_computed_column_refuses_a_value_that_it_would_round(connection, pattern
         f"CREATE TABLE {name} AS SELECT {expression} AS v, 1::numeric(9, 2) AS fixed FROM {source}"
     )
     connection.execute(pattern.format(sql))
-    for rows in ["VALUES (12.345)", "SELECT 1234567890.5", "SELECT * FROM (VALUES (12.345)) s"]:
+    for sql in [
+        f"INSERT INTO {name} VALUES (12.345)",
+        f"INSERT INTO {name} VALUES (3 / 2.0)",
+        f"INSERT INTO {name} SELECT 1234567890.5",
+        f"INSERT INTO {name} SELECT * FROM (VALUES (12.345)) s",
+        f"INSERT INTO {name} SELECT * FROM (VALUES (1234567890.5)) s",
+        f"INSERT INTO {name} SELECT fixed + 0.5 FROM {name}",
+        f"UPDATE {name} SET v = fixed * 1.07",
+        f"MERGE INTO {name} USING (SELECT 1.5 w) s ON true WHEN MATCHED THEN UPDATE SET v = v + w",
+    ]:
         with pytest.raises(errors.NumericValueOutOfRange, match='column "v"'):
-            connection.execute(f"INSERT INTO {name} {rows}")
+            connection.execute(sql)
     connection.execute(f"INSERT INTO {name} VALUES (200.0, 12.345)")
     connection.execute(f"UPDATE {name} SET v = v * 1.07 WHERE v = 200")
     rows = fetch_rows(connection, f"SELECT v::text, fixed::text FROM {name} t ORDER BY t.v")
@@ -221,10 +231,23 @@ def test_copied_and_ingested_decimals_keep_their_fixed_scale(cluster, connection
         assert fetch_rows(connection, f"SELECT max(v) FROM {table}") == [(Decimal("12.35"),)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/d11-numeric-without-precision.md"
+@pytest.mark.parametrize(
+    "definition",
+    [
+        pytest.param(
+            "(v numeric)",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="it is rounded to 20 places"
+            ),
+        ),
+        pytest.param(
+            "AS SELECT 0.0 AS v WITH NO DATA",
+            marks=pytest.mark.xfail(
+                strict=True, raises=errors.NumericValueOutOfRange, reason="the scale is 1"
+            ),
+        ),
+    ],
 )
-@pytest.mark.parametrize("definition", ["(v numeric)", "AS SELECT 0.0 AS v WITH NO DATA"])
 def test_numeric_column_keeps_all_digits_of_a_quotient(connection, definition):
     name, query = create_name(), "SELECT n / 30000.0 AS v FROM generate_series(1, 1) s (n)"
     connection.execute(f"CREATE TABLE {name} {definition}; INSERT INTO {name} {query}")

@@ -64,6 +64,11 @@ def connection(cluster, request):
         ("c = ANY(ARRAY['a '])", [False, False, None]),
         ("c IN ((SELECT s FROM t WHERE id = 2), 'x')", [True, True, None]),
         ("c IN ((SELECT u.s FROM t u WHERE u.id = t.id), 'x')", [True, False, None]),
+        ("ARRAY[s, 'abcde']::char(4)[]", [["a   ", "abcd"]] * 2 + [[None, "abcd"]]),
+        ("c = ANY(ARRAY['a ']::char(4)[])", [True, True, None]),
+        ("ARRAY[c] = '{\"a \"}'", [True, True, False]),
+        ("(SELECT x = y FROM (SELECT ROW(c) x, ROW(d) y) u)", [True, False, False]),
+        ("(ROW(c, id)).f1 = 'a '", [True, True, None]),
         ("nullif('a ', c)", [None, None, "a "]),
         ("nullif(c, s)", [None, "a", None]),
         ("c = nullif(v, 'x')", [True, False, None]),
@@ -100,9 +105,47 @@ def test_map_keeps_the_types_of_its_entries(connection):
     assert fetch_rows(connection, sql) == [(True,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its elements count as untyped")
 def test_array_declared_as_text_keeps_its_trailing_spaces(connection):
     assert connection.execute("SELECT id FROM t WHERE c = ANY(%b)", [["a  "]]).fetchall() == []
+
+
+@pytest.mark.parametrize(
+    "condition", ["c = ANY($1)", "c <> ALL($1) IS FALSE", "ARRAY[c] && $1", "ARRAY[c] = $1"]
+)
+def test_array_matches_in_the_type_that_it_is_described_with(connection, condition):
+    sql = f"SELECT id FROM t WHERE {condition}".encode()
+    connection.pgconn.prepare(b"", sql)
+    type_oid = connection.pgconn.describe_prepared(b"").param_type(0)
+    for type_oids in ([type_oid], None):
+        assert connection.pgconn.exec_params(sql, [b'{"a  "}'], type_oids).ntuples == 2
+
+
+def test_map_is_printed_with_its_padding(connection):
+    sql = "SELECT map_agg(c, d), to_json(make_map(1, array_agg(c)))::text FROM t WHERE id = 1"
+    assert fetch_rows(connection, sql) == [({"a  ": "a    "}, '{"1":["a  "]}')]
+
+
+@pytest.mark.parametrize("table", ["db.arrays", "pg_temp.arrays"])
+@pytest.mark.parametrize("definition", ["(x char(3)[])", "AS SELECT ARRAY[c] AS x FROM t LIMIT 0"])
+def test_array_column_keeps_the_type(connection, table, definition):
+    connection.execute(f"CREATE OR REPLACE TABLE {table} {definition}")
+    connection.execute(f"INSERT INTO {table} VALUES (ARRAY['a', 'b    ', NULL])")
+    sql = f"SELECT x, x[1] = 'a ', 'b ' = ANY(x) FROM {table}"
+    assert fetch_rows(connection, sql) == [(["a  ", "b  ", None], True, True)]
+    with pytest.raises(DataError, match="too long"):
+        connection.execute(f"INSERT INTO {table} VALUES (ARRAY['abcd'])")
+
+
+def test_view_keeps_the_type_of_an_array(connection):
+    connection.execute("CREATE OR REPLACE TABLE db.listed AS SELECT ARRAY['a'::char(3)] AS x")
+    connection.execute("CREATE OR REPLACE VIEW db.listed_view AS SELECT x FROM db.listed")
+    assert fetch_rows(connection, "SELECT x, x[1] = 'a ' FROM db.listed_view") == [(["a  "], True)]
+
+
+def test_union_of_rows_keeps_the_padding_of_each(connection):
+    sql = """SELECT x::text FROM (SELECT id, ROW(s) x FROM t UNION ALL SELECT id, ROW(c) FROM t
+        UNION ALL SELECT id, ROW(d) FROM t) u WHERE id = 1 ORDER BY 1"""
+    assert fetch_rows(connection, sql) == [('("a    ")',), ('("a  ")',), ("(a)",)]
 
 
 def test_extreme_row_keeps_the_type(connection):
@@ -114,6 +157,8 @@ def test_extreme_row_keeps_the_type(connection):
     [
         ("SELECT c FROM t WHERE false UNION ALL SELECT v FROM t WHERE id = 2", "a "),
         ("SELECT (c, id) = ('a ', 1) FROM t WHERE id = 1", True),
+        ("SELECT contains(array_agg(c), 'a ') AND max(c) = 'a ' FROM t", True),
+        ("SELECT (ARRAY[c] || v)[2] FROM t WHERE id = 2", "a "),
         ("SELECT lag(v, 0, 'x') IGNORE NULLS OVER (ORDER BY id) FROM t WHERE id = 3", None),
     ],
 )
@@ -178,6 +223,16 @@ def test_choice_among_equal_lengths_keeps_the_length(connection):
     connection.execute("CREATE OR REPLACE TABLE db.chosen AS SELECT coalesce(c, c) FROM t")
     with pytest.raises(DataError, match="too long"):
         connection.execute("INSERT INTO db.chosen VALUES ('abcd')")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells it from text")
+def test_varchar_column_without_a_rule_ignores_its_trailing_spaces(cluster):
+    with cluster.connect() as connection:
+        connection.execute("CREATE TABLE db.released AS SELECT 'a '::varchar AS v")
+        # Commit 1ef05d79 wrote no rules.
+        with cluster.load_table("db.released").transaction() as transaction:
+            transaction.remove_properties("shoal.column-rules")
+        assert fetch_rows(connection, "SELECT v = 'a'::char(3) FROM db.released") == [(True,)]
 
 
 def replace_and_roll_back(cluster, connection, name, columns, new_columns):

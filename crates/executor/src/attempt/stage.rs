@@ -31,6 +31,7 @@ use crate::operators::fused_rows::RowStage;
 use crate::operators::join::SpillingJoin;
 use crate::operators::keyless_join::KeylessJoin;
 use crate::operators::pacing::{BatchSizes, remove_pacing};
+use crate::operators::recursive_union::NewRowFilter;
 use crate::operators::shared_join::SharedBuilds;
 use crate::operators::sorted_percentiles::{
     SortedCells, SortedPercentiles, find_distinct_aggregate, find_percentiles,
@@ -202,6 +203,7 @@ fn copy_plan(
             let executable =
                 KeylessJoin::wrap_join(HashAggregate::wrap_aggregate(Arc::clone(&copy)));
             let executable = bound_window(SpillingJoin::wrap_join(executable)?)?;
+            let executable = NewRowFilter::wrap_terms(executable)?;
             Ok(match shared_builds {
                 Some(_) => VectorSteps::wrap_operator(&copy, executable),
                 None => executable,

@@ -11,6 +11,7 @@ pub(crate) mod keyless_join;
 pub(crate) mod list_states;
 pub(crate) mod pacing;
 pub(crate) mod preemptible;
+pub(crate) mod recursive_union;
 pub(crate) mod shared_join;
 pub(crate) mod sorted_percentiles;
 pub(crate) mod spill_files;

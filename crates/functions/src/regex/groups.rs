@@ -83,17 +83,21 @@ impl Node {
 }
 
 impl Matcher {
-    fn find_end(&self, text: &str, span: Span) -> Option<usize> {
+    pub(super) fn compile(pattern: &Hir) -> Result<Self> {
+        Compiler { automaton_bytes: 0 }.compile_matcher(pattern)
+    }
+
+    pub(super) fn find_end(&self, text: &str, span: Span) -> Option<usize> {
         let input = Input::new(text).span(span).anchored(Anchored::Yes);
         self.0.search_half(&input).map(|found| found.offset())
     }
 
-    fn covers_span(&self, text: &str, span: Span) -> bool {
+    pub(super) fn covers_span(&self, text: &str, span: Span) -> bool {
         self.find_end(text, span) == Some(span.end)
     }
 
     /// Returns the end of the longest match at the start of `span` after which `rest` covers it.
-    fn find_split(&self, rest: &Self, text: &str, span: Span) -> Option<usize> {
+    pub(super) fn find_split(&self, rest: &Self, text: &str, span: Span) -> Option<usize> {
         let mut end = self.find_end(text, span)?;
         while !rest.covers_span(text, Span { start: end, ..span }) {
             let last = text[span.start..end].chars().next_back()?;

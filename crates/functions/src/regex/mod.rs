@@ -4,6 +4,7 @@ mod cache;
 mod groups;
 pub mod java;
 mod lookarounds;
+mod similar;
 mod syntax;
 mod tester;
 
@@ -23,8 +24,8 @@ use shoal_core::ErrorKind;
 use self::cache::compile_column_pattern;
 use self::groups::Node;
 use self::syntax::{
-    create_pattern_error, create_syntax_error, reserve_tree_memory, translate_pattern,
-    translate_similar_pattern,
+    create_pattern_error, create_syntax_error, reserve_tree_memory, split_similar_pattern,
+    translate_pattern,
 };
 use self::tester::{Tester, count_positions};
 use super::{Arguments, Kernel};
@@ -52,9 +53,13 @@ pub const TRANSLATE: Kernel = Kernel::new("pg.translate_regex", |arguments| {
 /// `(pattern of SIMILAR TO, escape) -> text`: an equivalent regular expression.
 pub const TRANSLATE_SIMILAR: Kernel = Kernel::new("pg.translate_similar", |arguments| {
     arguments.map_texts(|[pattern, escape]| {
-        Ok(Some(translate_similar_pattern(pattern, escape.chars().next())))
+        let parts = split_similar_pattern(pattern, escape.chars().next());
+        Ok(Some(format!("^(?:{})$", parts.join(")(?:"))))
     })
 });
+/// `(text, pattern of SIMILAR TO, escape) -> text`: what matches between the pattern's separators.
+pub const SIMILAR_SUBSTRING: Kernel =
+    Kernel::new("pg.similar_substring", similar::extract_substrings);
 /// `(text, pattern, flags, replacement, start, match number) -> text`. The match number 0 stands
 /// for all matches, as the flag `g` does.
 pub const REPLACE: Kernel = Kernel::new("pg.regexp_replace", replace_matches);

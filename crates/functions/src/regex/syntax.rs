@@ -130,16 +130,17 @@ pub(super) fn reserve_tree_memory(pattern: &str) -> Result<Option<MemoryCharge>>
     charge.map_err(|error| wrap_error(error.kind, error.message))
 }
 
-/// Translates the pattern of `SIMILAR TO` to one of PostgreSQL's regular expressions.
-pub(super) fn translate_similar_pattern(pattern: &str, escape: Option<char>) -> String {
-    let (mut output, mut characters) = (String::from("^(?:"), pattern.chars().peekable());
-    let mut bracket_depth = 0;
+/// Translates each part of a pattern of `SIMILAR TO` to one of PostgreSQL's regular expressions. The
+/// parts are separated by an escaped double quote.
+pub(super) fn split_similar_pattern(pattern: &str, escape: Option<char>) -> Vec<String> {
+    let (mut output, mut characters) = (String::new(), pattern.chars().peekable());
+    let (mut parts, mut bracket_depth) = (Vec::new(), 0);
     while let Some(character) = characters.next() {
         match character {
-            _ if Some(character) == escape => {
-                let escaped = characters.next().filter(|&next| next != '"');
-                output.extend(escaped.into_iter().flat_map(|next| ['\\', next]));
-            }
+            _ if Some(character) == escape => match characters.next() {
+                Some('"') if bracket_depth == 0 => parts.push(mem::take(&mut output)),
+                escaped => output.extend(escaped.into_iter().flat_map(|next| ['\\', next])),
+            },
             '%' if bracket_depth == 0 => output.push_str(".*"),
             '_' if bracket_depth == 0 => output.push('.'),
             '.' | '^' | '$' if bracket_depth == 0 => output.extend(['\\', character]),
@@ -159,7 +160,8 @@ pub(super) fn translate_similar_pattern(pattern: &str, escape: Option<char>) -> 
             }
         }
     }
-    output + ")$"
+    parts.push(output);
+    parts
 }
 
 pub(super) fn create_pattern_error(reason: impl std::fmt::Display) -> DataFusionError {

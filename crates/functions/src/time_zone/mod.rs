@@ -1,6 +1,7 @@
 //! Time zones as PostgreSQL names them.
 
 mod abbreviations;
+mod joda_offsets;
 mod zone_rules;
 
 use std::fmt;
@@ -11,6 +12,9 @@ use shoal_core::{Error, ErrorKind, Result};
 use self::abbreviations::OffsetHistory;
 pub use self::abbreviations::resolve_abbreviation;
 use self::zone_rules::NamedZone;
+
+/// Followed by an IANA name, the name by which a kernel gets the result of [`TimeZone::find_joda_zone`].
+pub(crate) const JODA_PREFIX: &str = "$joda/";
 
 /// A rule that gives each instant an offset from UTC.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +36,8 @@ impl TimeZone {
     pub fn parse(name: &str) -> Result<Self> {
         if let Some(zone) = NamedZone::find(name) {
             return Ok(Self::Named(zone));
+        } else if let Some(zone) = name.strip_prefix(JODA_PREFIX).and_then(Self::find_joda_zone) {
+            return Ok(zone);
         }
         let offset = match name.split_once('>') {
             Some((_, offset)) => offset,
@@ -41,6 +47,11 @@ impl TimeZone {
         offset.map(Self::Fixed).ok_or_else(|| {
             Error::new(ErrorKind::InvalidParameter, format!("time zone {name:?} is not recognized"))
         })
+    }
+
+    /// Returns the zone with the canonical `name` as Joda-Time has it, if that has other offsets before 1970.
+    pub(crate) fn find_joda_zone(name: &str) -> Option<Self> {
+        NamedZone::find_joda_zone(name).map(Self::Named)
     }
 
     /// Returns the canonical value of the `TimeZone` setting, where a bare number means hours

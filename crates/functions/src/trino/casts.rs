@@ -99,6 +99,7 @@ pub(super) fn cast_value(
             });
             return create_map(entries.collect::<Result<_>>()?);
         }
+        (Varchar(_), Char { .. }) => Some(value.as_text().trim_end_matches(' ').to_owned().into()),
         (Varchar(_), &Varchar(length)) => Some(
             value
                 .as_text()
@@ -227,7 +228,7 @@ fn parse_time(text: &str, target: &TrinoType, session_zone: &Zone) -> Result<Opt
     Ok(Some(match target {
         Time(_) => (local % MICROS_PER_DAY).into(),
         Timestamp(_) => local.into(),
-        _ => Value::Zoned(convert_to_first_instant(local, &zone.rules)?, zone.name),
+        _ => Value::Zoned(convert_to_first_instant(local, &zone.text_rules)?, zone.name),
     }))
 }
 
@@ -245,7 +246,8 @@ fn convert_time(
         Date => (value.as_integer() * MICROS_PER_DAY, Zone::from_offset(0)?),
         _ => (value.as_integer(), Zone::from_offset(0)?),
     };
-    let local = convert_to_local(utc, &zone.rules)?;
+    let rules = if let Time(_) = target { zone.text_rules } else { zone.rules };
+    let local = convert_to_local(utc, &rules)?;
     Ok(match (source, target) {
         (TimestampTz(..), &TimestampTz(precision, _)) => {
             Value::Zoned(round_time(utc, precision), zone.name)

@@ -8,7 +8,7 @@ use datafusion::common::Result;
 use itertools::Itertools;
 
 use super::date_fields::combine_fields;
-use super::datetime::{convert_existing_time, format_offset, get_rules, round_time};
+use super::datetime::{convert_existing_time, format_offset, get_rules, get_zone, round_time};
 use super::locales::Locale;
 use super::value::Value;
 use super::zones::Zone;
@@ -30,12 +30,12 @@ pub(super) const KERNELS: &[Kernel] = &[
     // `(pattern, locale, timestamp with or without a zone)`.
     Kernel::new("pg.trino_date_format", |it| {
         apply_pattern(it, parse_mysql_pattern, |items, locale, values| {
-            format_timestamp(items, locale, &values[0])
+            format_timestamp(items, locale, &values[0], get_rules(&values[0])?)
         })
     }),
     Kernel::new("pg.trino_format_datetime", |it| {
         apply_pattern(it, parse_joda_pattern, |items, locale, values| {
-            format_timestamp(items, locale, &values[0])
+            format_timestamp(items, locale, &values[0], get_rules(&values[0])?)
         })
     }),
     // `(pattern, locale, text, default zone, the first year that two digits denote)`.
@@ -92,7 +92,8 @@ fn apply_pattern(
 
 /// Formats a timestamp with or without a zone by a `pattern` of Joda-Time.
 pub(super) fn format_by_pattern(pattern: &str, locale: Locale, value: &Value) -> Result<String> {
-    Ok(format_timestamp(&parse_joda_pattern(pattern)?, locale, value)?.as_text().to_owned())
+    let rules = get_zone(value)?.text_rules;
+    Ok(format_timestamp(&parse_joda_pattern(pattern)?, locale, value, rules)?.as_text().to_owned())
 }
 
 fn parse_joda_pattern(pattern: &str) -> Result<Vec<Item>> {
@@ -136,8 +137,13 @@ fn parse_mysql_pattern(pattern: &str) -> Result<Vec<Item>> {
     Ok(items)
 }
 
-fn format_timestamp(items: &[Item], locale: Locale, value: &Value) -> Result<Value> {
-    let (rules, has_zone) = (get_rules(value)?, matches!(value, Value::Zoned(..)));
+fn format_timestamp(
+    items: &[Item],
+    locale: Locale,
+    value: &Value,
+    rules: TimeZone,
+) -> Result<Value> {
+    let has_zone = matches!(value, Value::Zoned(..));
     let utc = round_time(value.as_integer(), 3);
     let (time, mut output) = (split_timestamp(convert_to_local(utc, &rules)?)?, String::new());
     for item in items {

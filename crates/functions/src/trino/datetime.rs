@@ -180,7 +180,7 @@ pub(super) const KERNELS: &[Kernel] = &[
         }
     }),
     define_kernel!("to_iso8601", |[value, precision]| {
-        let rules = get_rules(value)?;
+        let rules = get_zone(value)?.text_rules;
         let local = convert_to_local(value.as_integer(), &rules)?;
         let offset = match (value, get_offset(value.as_integer(), &rules)) {
             (Value::Zoned(..), 0) => "Z".to_owned(),
@@ -223,8 +223,13 @@ fn attach_zone(arguments: &Arguments) -> Result<ArrayRef> {
 }
 
 /// Returns UTC for a timestamp without a zone.
+pub(super) fn get_zone(value: &Value) -> Result<Zone> {
+    if let Value::Zoned(_, name) = value { Zone::parse(name) } else { Zone::from_offset(0) }
+}
+
+/// Returns the rules of [`get_zone`].
 pub(super) fn get_rules(value: &Value) -> Result<TimeZone> {
-    if let Value::Zoned(_, name) = value { Ok(Zone::parse(name)?.rules) } else { Ok(TimeZone::UTC) }
+    if let Value::Zoned(..) = value { Ok(get_zone(value)?.rules) } else { Ok(TimeZone::UTC) }
 }
 
 /// A repeated time is the first instant west of Greenwich, and the second east of it.

@@ -35,7 +35,7 @@ pub(super) fn format_scalar(value: &Value, value_type: &TrinoType) -> Result<Str
         }
         (TrinoType::TimestampTz(precision, zone), _) => {
             let name = zone.as_deref().unwrap_or(value.as_text());
-            let local = convert_to_local(integer, &Zone::parse(name)?.rules)?;
+            let local = convert_to_local(integer, &Zone::parse(name)?.text_rules)?;
             format!("{} {} {name}", format_date(local)?, format_time(local, *precision))
         }
         (TrinoType::IntervalYearToMonth, _) => {

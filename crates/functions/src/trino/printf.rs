@@ -8,6 +8,7 @@ use num_bigint::BigUint;
 use regex_automata::meta::Regex;
 
 use super::date_patterns::format_by_pattern;
+use super::datetime::get_zone;
 use super::encodings::find_group;
 use super::formatting::{format_decimal, format_java_float, widen_real};
 use super::locales::Locale;
@@ -183,7 +184,12 @@ fn format_java_timestamp(value: &Value, locale: Locale) -> Result<String> {
     Ok(match value {
         Value::Zoned(_, zone) if zone.starts_with(['+', '-']) => time + zone,
         Value::Zoned(_, zone) => {
-            format!("{time}{}[{zone}]", format_part("ZZ")?.replace("+00:00", "Z"))
+            let offset = get_zone(value)?.text_rules.get_offset_seconds(value.as_integer());
+            match offset.abs() % 60 {
+                _ if offset == 0 => format!("{time}Z[{zone}]"),
+                0 => format!("{time}{}[{zone}]", format_part("ZZ")?),
+                seconds => format!("{time}{}:{seconds:02}[{zone}]", format_part("ZZ")?),
+            }
         }
         _ => time,
     })

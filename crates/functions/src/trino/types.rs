@@ -45,6 +45,11 @@ pub enum TrinoType {
     Decimal(u8, u8),
     /// The maximum length, if there is one.
     Varchar(Option<u32>),
+    /// A table's `char(n)`, without its trailing spaces. Clients see a `varchar`.
+    Char {
+        /// Whether the table is of Hive or Delta. Trino itself reads any other as `varchar`.
+        is_foreign: bool,
+    },
     Varbinary,
     Json,
     Uuid,
@@ -124,7 +129,7 @@ impl TrinoType {
             Self::Real => DataType::Float32,
             Self::Double => DataType::Float64,
             &Self::Decimal(precision, scale) => DataType::Decimal128(precision, scale as i8),
-            Self::Varchar(_) => DataType::Utf8View,
+            Self::Varchar(_) | Self::Char { .. } => DataType::Utf8View,
             Self::Varbinary => DataType::Binary,
             Self::Json => DataType::LargeUtf8,
             Self::Uuid => UUID,
@@ -228,7 +233,7 @@ impl Display for TrinoType {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Decimal(precision, scale) => write!(formatter, "decimal({precision}, {scale})"),
-            Self::Varchar(None) => write!(formatter, "varchar"),
+            Self::Varchar(None) | Self::Char { .. } => write!(formatter, "varchar"),
             Self::Varchar(Some(length)) => write!(formatter, "varchar({length})"),
             Self::Time(precision) => write!(formatter, "time({precision})"),
             Self::Timestamp(precision) => write!(formatter, "timestamp({precision})"),

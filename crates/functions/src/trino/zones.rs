@@ -5,7 +5,7 @@ use datafusion::common::Result;
 use shoal_core::ErrorKind;
 
 use crate::error::wrap_error;
-use crate::time_zone::TimeZone;
+use crate::time_zone::{JODA_PREFIX, TimeZone};
 
 const MAX_OFFSET_MINUTES: i32 = 14 * 60;
 const UTC_NAMES: [&str; 10] =
@@ -16,7 +16,10 @@ const UTC_NAMES: [&str; 10] =
 pub struct Zone {
     /// The canonical name: `UTC`, an offset such as `+05:30`, or a name of the IANA database.
     pub name: String,
+    /// Those of Joda-Time, by which Trino computes.
     pub(super) rules: TimeZone,
+    /// Those of `java.time`, by which Trino parses and prints, and casts to `time`.
+    pub(super) text_rules: TimeZone,
 }
 
 impl Zone {
@@ -35,7 +38,10 @@ impl Zone {
             (None, Ok(rules @ TimeZone::Named(zone))) if zone.get_name().starts_with("Etc/") => {
                 Self::from_offset((rules.get_offset_seconds(0) / 60).into())
             }
-            (None, Ok(rules @ TimeZone::Named(_))) => Ok(Self { name: rules.to_string(), rules }),
+            (None, Ok(text_rules @ TimeZone::Named(zone))) => {
+                let rules = TimeZone::find_joda_zone(zone.get_name()).unwrap_or(text_rules);
+                Ok(Self { name: zone.get_name().to_owned(), rules, text_rules })
+            }
             _ => Err(wrap_error(
                 ErrorKind::InvalidParameter,
                 format!("time zone {name:?} is not recognized"),
@@ -55,7 +61,7 @@ impl Zone {
             )
         })?;
         let name = if minutes == 0 { "UTC".to_owned() } else { offset.to_string() };
-        Ok(Self { name, rules: TimeZone::Fixed(offset) })
+        Ok(Self { name, rules: TimeZone::Fixed(offset), text_rules: TimeZone::Fixed(offset) })
     }
 
     /// Returns the name that PostgreSQL's kernels have for the zone, whose offsets are west of Greenwich.
@@ -63,6 +69,7 @@ impl Zone {
         match self.name.split_at(1) {
             ("+", offset) => format!("-{offset}"),
             ("-", offset) => format!("+{offset}"),
+            _ if self.rules != self.text_rules => format!("{JODA_PREFIX}{}", self.name),
             _ => self.name.clone(),
         }
     }

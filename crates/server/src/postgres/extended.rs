@@ -215,6 +215,9 @@ impl Connection {
             let inferred = inferred.get(index).map(|data_type| match *data_type {
                 JSONB_PARAMETER_TYPE => Type::JSONB,
                 DataType::Utf8View => Type::VARCHAR,
+                DataType::List(ref it) if *it.data_type() == DataType::Utf8View => {
+                    Type::VARCHAR_ARRAY
+                }
                 _ => get_parameter_type(data_type),
             });
             slot.get_or_insert(inferred.filter(|it| *it != Type::TEXT).unwrap_or(Type::UNKNOWN));

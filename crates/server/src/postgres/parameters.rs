@@ -8,7 +8,10 @@ use datafusion::scalar::ScalarValue;
 use pgwire::api::Type;
 use shoal_core::{Error, ErrorKind, Result};
 use shoal_functions::decimals::parse_constant;
-use shoal_sql::{IntervalFields, JSONB_PARAMETER_TYPE, LiteralParser, create_text_parameter_type};
+use shoal_sql::{
+    IntervalFields, JSONB_PARAMETER_TYPE, LiteralParser, create_text_array_parameter_type,
+    create_text_parameter_type,
+};
 use uuid::Uuid;
 
 use super::list_builder::ListBuilder;
@@ -34,6 +37,7 @@ pub(super) fn get_planner_type(parameter_type: &Type) -> Option<DataType> {
         _ if *parameter_type == Type::JSONB => Some(JSONB_PARAMETER_TYPE),
         DataType::Utf8 if *parameter_type == Type::JSON => Some(DataType::LargeUtf8),
         _ if *parameter_type == Type::TEXT => Some(create_text_parameter_type()),
+        _ if *parameter_type == Type::TEXT_ARRAY => Some(create_text_array_parameter_type()),
         DataType::Utf8 => Some(DataType::Utf8View),
         _ if *parameter_type == Type::JSON_ARRAY => {
             Some(DataType::new_list(DataType::LargeUtf8, true))
@@ -56,7 +60,7 @@ pub(super) fn decode_parameter(
         match declared_type.and_then(get_planner_type) {
             Some(data_type)
                 if data_type.is_string()
-                    || *parameter_type == Type::TEXT
+                    || matches!(*parameter_type, Type::TEXT | Type::TEXT_ARRAY)
                     || data_type == JSONB_PARAMETER_TYPE
                     || *parameter_type == Type::JSON_ARRAY =>
             {

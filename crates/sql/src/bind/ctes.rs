@@ -15,7 +15,8 @@ use itertools::Itertools;
 
 use super::from::rename_columns;
 use super::{Binder, BoundQuery, create_invalid_error, wrap_parse_error};
-use crate::optimize::plans::{any_operator, inline_cte, is_volatile};
+use crate::optimize::is_correlated;
+use crate::optimize::plans::{any_operator, grow_stack, inline_cte, is_volatile};
 use crate::parse::{collect_mentions, fold_identifier};
 use crate::types::create_unsupported_error;
 
@@ -140,6 +141,8 @@ fn attach_cte(plan: LogicalPlan, cte: Cte) -> Result<LogicalPlan> {
     let is_materialized = match (count_scans(&plan, id), materialization) {
         (0, _) => return Ok(plan),
         _ if reads_work_table => false,
+        // As a derived table, it is evaluated once for each outer row.
+        (1, _) if has_direct_scan(&plan, id) && is_correlated(&body.plan)? => false,
         (_, Some(CteAsMaterialized::Materialized)) => true,
         (2.., None) if may_vary(&body.plan) => true,
         _ => is_volatile(&body.plan),
@@ -151,9 +154,20 @@ fn attach_cte(plan: LogicalPlan, cte: Cte) -> Result<LogicalPlan> {
     Ok(LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(definition)))
 }
 
+fn is_scan_of(operator: &LogicalPlan, id: MaterializedCteId) -> bool {
+    matches!(operator, LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(it)) if it.id == id)
+}
+
+/// Returns whether `plan` scans the query `id` outside of its subqueries and lateral joins.
+fn has_direct_scan(plan: &LogicalPlan, id: MaterializedCteId) -> bool {
+    is_scan_of(plan, id)
+        || !matches!(plan, LogicalPlan::Subquery(_))
+            && plan.inputs().into_iter().any(|it| grow_stack(|| has_direct_scan(it, id)))
+}
+
 /// A scan that each iteration of a recursive query repeats counts more than once.
 fn count_scans(plan: &LogicalPlan, id: MaterializedCteId) -> usize {
-    let is_scan = |operator: &LogicalPlan| matches!(operator, LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(it)) if it.id == id);
+    let is_scan = |operator: &LogicalPlan| is_scan_of(operator, id);
     let mut count = 0;
     any_operator(plan, |operator| {
         count += usize::from(match operator {

@@ -8,6 +8,7 @@ use super::Binder;
 use super::expression::functions::{get_function_name, list_arguments};
 use crate::ColumnRule;
 use crate::optimize::plans::grow_stack;
+use crate::types::get_decimal_type;
 
 impl Binder<'_> {
     /// Returns the declared type of `expr`, or of its elements. As in PostgreSQL, a subscript keeps it, and so
@@ -57,14 +58,5 @@ impl Binder<'_> {
         let mut types =
             operands.into_iter().map(|it| grow_stack(|| self.find_declared_decimal(it)));
         types.all_equal_value().ok()?
-    }
-}
-
-/// Returns `data_type`, or the type of its innermost elements, if that has a fixed scale.
-pub(super) fn get_decimal_type(data_type: &DataType) -> Option<DataType> {
-    match data_type {
-        DataType::List(element) => get_decimal_type(element.data_type()),
-        DataType::Decimal128(..) => Some(data_type.clone()),
-        _ => None,
     }
 }

@@ -69,12 +69,12 @@ fn find_column_origin(body: &SetExpr, index: usize) -> ValueOrigin {
         SetExpr::Query(query) => find_column_origin(&query.body, index),
         SetExpr::SetOperation { left, right, .. } => {
             let origins = [left, right].map(|it| find_column_origin(it, index));
-            origins.into_iter().all_equal_value().unwrap_or(ValueOrigin::Copied)
+            origins.into_iter().all_equal_value().unwrap_or(ValueOrigin::Computed)
         }
         SetExpr::Select(select) => {
-            list_leading_exprs(select).nth(index).map_or(ValueOrigin::Copied, find_value_origin)
+            list_leading_exprs(select).nth(index).map_or(ValueOrigin::Computed, find_value_origin)
         }
-        _ => ValueOrigin::Copied,
+        _ => ValueOrigin::Computed,
     }
 }
 
@@ -82,11 +82,10 @@ fn find_value_origin(expr: &ast::Expr) -> ValueOrigin {
     use ast::Expr::*;
     match expr {
         Value(_) | TypedString(_) => ValueOrigin::Supplied,
-        Identifier(_) | CompoundIdentifier(_) => ValueOrigin::Copied,
         Nested(expr) | Cast { expr, .. } | UnaryOp { expr, .. } => find_value_origin(expr),
         Array(array) => {
             let mut origins = array.elem.iter().map(find_value_origin);
-            origins.all_equal_value().unwrap_or(ValueOrigin::Copied)
+            origins.all_equal_value().unwrap_or(ValueOrigin::Computed)
         }
         _ => ValueOrigin::Computed,
     }

@@ -22,6 +22,7 @@ use super::{Binder, BoundQuery, create_invalid_error};
 use crate::dialects::Dialect;
 use crate::optimize::plans::{any_operator, rename_columns as project_as};
 use crate::types::keys::get_equality_key;
+use crate::types::trino::erase_chars;
 use crate::types::{
     Bound, CharType, FIELD_ID_KEY, Kind, NUMERIC, SqlType, create_unsupported_error,
 };
@@ -68,11 +69,11 @@ impl Binder<'_> {
         let mut first = self.bind_body(first, Consumer::Query)?;
         rename_columns(&mut first.columns, alias)?;
         let values = first.list_values().into_iter().map(|value| {
-            // `UNION` compares the bytes of its rows.
+            // `UNION` compares the bytes of all values but those of a `numeric`.
             let char_type = value.get_char_type().map(|it| CharType { is_trimmed: true, ..it });
             let sql_type =
                 choose_column_type(&value.sql_type, self.typer.dialect).with_char_type(char_type);
-            let value = self.convert_recursive_column(value, &sql_type, is_distinct)?;
+            let value = self.convert_recursive_column(value, &sql_type)?;
             if is_distinct && sql_type.kind != Kind::Numeric && get_equality_key(&value)?.is_some()
             {
                 let feature = format!("type {sql_type} in the UNION of a recursive query");
@@ -102,7 +103,7 @@ impl Binder<'_> {
             let common = self.typer.find_column_type(&[&column.value, &value], "UNION")?;
             let fits = match self.typer.dialect {
                 Dialect::Trino if common.kind != Kind::Integer => {
-                    common.get_trino_type() == expected.get_trino_type()
+                    erase_chars(common.get_trino_type()) == erase_chars(expected.get_trino_type())
                 }
                 _ => {
                     common.kind == expected.kind
@@ -121,7 +122,7 @@ impl Binder<'_> {
                 );
                 return Err(wrap_error(ErrorKind::TypeMismatch, message));
             }
-            Ok(self.convert_recursive_column(value, expected, is_distinct)?.expr)
+            Ok(self.convert_recursive_column(value, expected)?.expr)
         });
         let exprs = exprs.collect::<Result<_>>()?;
         let second = project_as(second.plan, exprs, first.plan.schema(), &[])?;
@@ -134,20 +135,9 @@ impl Binder<'_> {
     }
 
     /// The operands must have equal metadata, so this removes that of a table's column.
-    fn convert_recursive_column(
-        &self,
-        value: Bound,
-        sql_type: &SqlType,
-        is_distinct: bool,
-    ) -> Result<Bound> {
+    fn convert_recursive_column(&self, value: Bound, sql_type: &SqlType) -> Result<Bound> {
         let value = self.typer.coerce_column(value, sql_type)?;
-        // `UNION` compares the bytes of its rows, so a `numeric` loses its trailing zeros.
-        let key = if is_distinct && sql_type.kind == Kind::Numeric {
-            get_equality_key(&value)?
-        } else {
-            None
-        };
-        let expr = cast(key.unwrap_or(value.expr), sql_type.data_type.clone());
+        let expr = cast(value.expr, sql_type.data_type.clone());
         Ok(Bound { expr: IDENTITY.call([expr], &sql_type.data_type)?, sql_type: sql_type.clone() })
     }
 }

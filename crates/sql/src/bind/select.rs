@@ -10,7 +10,6 @@ use datafusion::sql::sqlparser::ast::{
 use shoal_core::ErrorKind;
 use shoal_functions::error::wrap_error;
 
-use super::declared_decimals::get_decimal_type;
 use super::expression::skip_parentheses;
 use super::grouping_sets::{GroupBy, has_grouping_sets};
 use super::keys::{Targets, remove_spellings};
@@ -26,7 +25,7 @@ use crate::dialects::Dialect;
 use crate::optimize::plans::add_filter;
 use crate::parse::{get_expanded_row, get_item_name};
 use crate::types::trino::TrinoType;
-use crate::types::{Bound, create_unsupported_error};
+use crate::types::{Bound, create_unsupported_error, get_decimal_type};
 
 /// The clauses after `WHERE`. Their expressions read the `FROM` items and the scope's pending calls.
 struct BoundClauses {

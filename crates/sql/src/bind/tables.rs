@@ -11,7 +11,6 @@ use shoal_functions::decimals::get_arrow_scale;
 use shoal_functions::error::wrap_error;
 use shoal_functions::trino::types::{TYPE_KEY, TrinoType};
 
-use super::declared_decimals::get_decimal_type;
 use super::from::{BoundRelation, rename_columns};
 use super::{Binder, BoundQuery, OutputColumn};
 use crate::ColumnRule;
@@ -19,7 +18,8 @@ use crate::dialects::Dialect;
 use crate::parse::fold_identifier;
 use crate::parse::{SAVED_RESULT_NAMESPACE, TableMention, VersionClause};
 use crate::types::{
-    Bound, Kind, NUMERIC, SqlType, create_list_type, create_timestamptz_type, raise_deferred_errors,
+    Bound, Kind, NUMERIC, SqlType, create_list_type, create_timestamptz_type, get_decimal_type,
+    raise_deferred_errors,
 };
 
 impl Binder<'_> {

@@ -45,7 +45,7 @@ const TYPE_NAMES: [&str; 18] = [
 /// Respells PostgreSQL's syntax that the parser lacks, and refuses what it would read as an alias
 /// or as bytes.
 pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
-    let mut rewritten = Vec::with_capacity(tokens.len());
+    let (mut rewritten, mut escape_indexes) = (Vec::with_capacity(tokens.len()), Vec::new());
     for (index, current) in tokens.iter().enumerate() {
         let next = tokens.get(index + 1);
         let is_adjacent = next.is_some_and(|next| next.span.start == current.span.end);
@@ -87,6 +87,19 @@ pub(super) fn rewrite_tokens(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSp
                 rewritten.extend(
                     start.map(locate).into_iter().chain(type_name).chain([locate(Token::RParen)]),
                 );
+            }
+            // `substring(x SIMILAR p ESCAPE e)` means `substring(x FROM p FOR e)`.
+            (Token::Word(word), Some(next))
+                if word.keyword == Keyword::SIMILAR
+                    && get_keyword(next) != Keyword::TO
+                    && !ends_before_name(&rewritten)
+                    && let Some(escape_index) = find_substring_escape(tokens, index) =>
+            {
+                escape_indexes.push(escape_index);
+                rewritten.push(locate(Token::make_keyword("FROM")));
+            }
+            _ if escape_indexes.pop_if(|it| *it == index).is_some() => {
+                rewritten.push(locate(Token::make_keyword("FOR")));
             }
             // `trim([BOTH | LEADING | TRAILING] FROM x)` means the same without `FROM`.
             (Token::Word(word), _)
@@ -271,6 +284,28 @@ fn ends_with_using_and_as(tokens: &[TokenWithSpan]) -> bool {
             .find(|it| !matches!(it, (Token::Word(_), Token::Comma)))
             .is_some_and(|it| matches!(it, (Token::Word(_), Token::LParen)))
         && tokens.next().map(get_keyword) == Some(Keyword::USING)
+}
+
+/// Returns the index of the `ESCAPE` after the token at `index`, if both are arguments of `substring`.
+fn find_substring_escape(tokens: &[TokenWithSpan], index: usize) -> Option<usize> {
+    let count_depth = |it: &TokenWithSpan| {
+        i32::from(it.token == Token::LParen) - i32::from(it.token == Token::RParen)
+    };
+    let mut depth = 0;
+    // Stopping at another `SIMILAR` keeps the search linear.
+    let is_similar = |it: &TokenWithSpan| get_keyword(&it.token) == Keyword::SIMILAR;
+    let start = tokens[..index].iter().rposition(|it| {
+        depth += count_depth(it);
+        depth > 0 || depth == 0 && is_similar(it)
+    })?;
+    if depth == 0 || get_keyword(&tokens[..start].last()?.token) != Keyword::SUBSTRING {
+        return None;
+    }
+    let end = (index..tokens.len()).find(|it| {
+        depth += count_depth(&tokens[*it]);
+        depth == 0 || depth == 1 && get_keyword(&tokens[*it].token) == Keyword::ESCAPE
+    });
+    end.filter(|_| depth == 1)
 }
 
 /// Returns whether `tokens` end with `trim (` and an optional side.

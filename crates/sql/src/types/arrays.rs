@@ -120,8 +120,14 @@ impl Typer {
             .map(|it| CharType { has_typmod: false, ..it });
         let first = values.iter().find(|it| !it.is_unknown());
         let is_varchar = first.is_some_and(|it| it.sql_type.modifier == Modifier::Varchar);
-        for value in values.iter_mut() {
+        for (value, is_array) in values.iter_mut().zip(array_flags) {
+            if let (Some(_), Expr::Placeholder(placeholder)) = (char_type, &value.expr) {
+                self.record_varchar_parameter(placeholder, *is_array);
+            }
             **value = match char_type {
+                Some(char_type) if *is_array => {
+                    self.convert_to_char(self.parse_char_array(value.clone())?, char_type)?
+                }
                 Some(char_type) => self.convert_to_char(value.clone(), char_type)?,
                 None => value.clone().trim_char()?,
             };
@@ -362,7 +368,8 @@ impl Typer {
 
     pub(super) fn bind_map_extract(&self, name: &str, [map, key]: [Bound; 2]) -> Result<Bound> {
         let key = self.convert_map_key(&map, key)?;
-        call_function(name, vec![map, key])
+        let char_type = map.sql_type.get_entry_types().and_then(|it| it[1].get_char_type());
+        Ok(call_function(name, vec![map, key])?.with_char_type(char_type))
     }
 
     /// Converts the start and the stop of a series of timestamps to their common type.

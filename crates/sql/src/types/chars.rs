@@ -7,10 +7,12 @@ use arrow::datatypes::Field;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, lit};
 use itertools::Itertools;
-use shoal_functions::characters::{PAD_SPACES, PADDED_KEY, TRIM_SPACES};
+use shoal_functions::characters::{PAD_ENTRIES, PAD_SPACES, PADDED_KEY, TRIM_SPACES};
 
 use super::arrays::map_scalars;
-use super::{AggregateCall, Bound, Kind, Modifier, SqlType, TEXT, Typer, call_kernel};
+use super::{
+    AggregateCall, Bound, Kind, Modifier, SqlType, TEXT, Typer, call_kernel, create_list_type,
+};
 use crate::ColumnRule;
 use crate::dialects::Dialect;
 use crate::optimize::plans::any_node;
@@ -82,18 +84,9 @@ impl CharType {
         }))
     }
 
-    /// That of a field in [`Modifier::CharFields`].
+    /// That of a value that Trino's dialect computes.
     pub(super) const TRIMMED: Self =
         Self { length: None, is_trimmed: true, is_foreign: false, has_typmod: false };
-
-    /// Returns the modifier of a row of Trino's dialect that has the trimmed `fields`.
-    pub(super) fn describe_fields(fields: &[Bound]) -> Modifier {
-        let indexes = fields.iter().positions(|it| it.get_char_type().is_some());
-        match indexes.filter_map(|index| 1_u64.checked_shl(index as u32)).sum() {
-            0 => Modifier::None,
-            mask => Modifier::CharFields(mask),
-        }
-    }
 
     /// Returns the modifier of a map whose keys and values are the trimmed `parts`, or their elements.
     pub(super) fn describe_entries(parts: [Option<&Bound>; 2]) -> Modifier {
@@ -163,6 +156,9 @@ impl Bound {
         match self.get_char_type() {
             Some(CharType { is_trimmed: true, .. }) => Ok(self.with_modifier(Modifier::None)),
             Some(_) => self.with_modifier(Modifier::None).trim_spaces(),
+            None if matches!(self.sql_type.modifier, Modifier::CharEntries(_)) => {
+                Ok(self.with_modifier(Modifier::None))
+            }
             None => Ok(self),
         }
     }
@@ -253,6 +249,13 @@ impl Typer {
     /// Converts a `char(n)` to text with its padding. Trino's and Spark's dialects have no such type, and
     /// get no padding.
     pub(crate) fn pad_char(&self, value: Bound) -> Result<Bound> {
+        if let Modifier::CharEntries(char_types) = value.sql_type.modifier
+            && self.dialect == Dialect::Postgres
+        {
+            let lengths = char_types.map(|it| it.and_then(|it| it.length).unwrap_or_default());
+            let arguments = [value.expr].into_iter().chain(lengths.map(|it| lit(it.to_string())));
+            return call_kernel(PAD_ENTRIES, arguments, &value.sql_type.data_type);
+        }
         match value.get_char_type().map(|it| it.length) {
             None => Ok(value),
             Some(_) if self.dialect != Dialect::Postgres => value.trim_char(),
@@ -261,6 +264,14 @@ impl Typer {
                 call_kernel(PAD_SPACES, [it.expr, lit(length.to_string())], &TEXT)
             }),
         }
+    }
+
+    /// Parses a string literal that meets an array of `char(n)`, so that its elements can be trimmed.
+    pub(super) fn parse_char_array(&self, value: Bound) -> Result<Bound> {
+        if !value.is_unknown() || self.get_literal_text(&value).is_none() {
+            return Ok(value);
+        }
+        Ok(self.convert_operand(value, create_list_type(TEXT))?.with_modifier(Modifier::Varchar))
     }
 
     /// Returns the text by which `value` is a value of `target`.
@@ -305,13 +316,15 @@ impl Typer {
         let char_types = operands.iter().filter_map(Bound::get_char_type).collect_vec();
         let trims_text =
             self.dialect != Dialect::Postgres || char_types.iter().any(|it| it.is_foreign);
+        let has_array = operands.iter().any(|it| it.get_kind() == Kind::Array);
         // PostgreSQL converts a `varchar` to `char(n)`, but a `char(n)` to `text`.
         let trim = |operand: Bound| match operand {
             _ if char_types.is_empty() || operand.get_char_type().is_some() => operand.trim_char(),
             _ if let Expr::Placeholder(placeholder) = &operand.expr => {
-                self.record_varchar_parameter(placeholder);
+                self.record_varchar_parameter(placeholder, has_array);
                 Ok(operand)
             }
+            _ if has_array && operand.is_unknown() => self.parse_char_array(operand)?.trim_spaces(),
             _ if trims_text
                 || operand.is_unknown()
                 || operand.sql_type.modifier == Modifier::Varchar =>

@@ -12,6 +12,7 @@ use shoal_functions::error::wrap_error;
 
 use super::numeric::{declare_arrow_scale, widen_numeric};
 use super::rows::remove_field_names;
+use super::trino::erase_chars;
 use super::{
     Bound, CharType, JSONB, Kind, Modifier, SqlType, TEXT, Typer, UUID, create_list_type,
     has_no_names, is_constant,
@@ -149,6 +150,9 @@ impl Typer {
     /// Converts `value` to the result of [`Self::find_common_type`].
     pub(super) fn convert_to_common(&self, mut value: Bound, common: &SqlType) -> Result<Expr> {
         if let Some(char_type) = common.get_char_type() {
+            if common.kind == Kind::Array {
+                value = self.parse_char_array(value)?;
+            }
             value = self.convert_to_char(value, char_type)?;
         }
         self.convert(value, &common.data_type)
@@ -177,7 +181,7 @@ impl Typer {
         if self.dialect != Dialect::Trino {
             return self.convert_for_clients(value);
         }
-        let trino_type = value.get_trino_type();
+        let trino_type = erase_chars(value.get_trino_type());
         let mut column = match self.convert_trino_result(value)? {
             value if value.get_type().is_null() => self.convert_operand(value, TEXT)?,
             value => self.convert_for_clients(value)?,

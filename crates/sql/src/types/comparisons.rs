@@ -239,10 +239,12 @@ impl Typer {
             }
             _ => {}
         }
-        if value.get_char_type().is_some() && array.get_kind() == Kind::Array {
-            if array.sql_type.modifier == Modifier::Varchar {
+        if value.get_char_type().is_some() {
+            if let Expr::Placeholder(placeholder) = &array.expr {
+                self.record_varchar_parameter(placeholder, true);
+            } else if array.sql_type.modifier == Modifier::Varchar {
                 array = array.trim_spaces()?;
-            } else if array.sql_type.has_text_scalars() && !self.is_parameter_value(&array) {
+            } else if array.get_kind() == Kind::Array && array.sql_type.has_text_scalars() {
                 // The string literals of `ARRAY[…]` have become `text`.
                 array = array.cast_to(&create_list_type(TEXT));
             }

@@ -1,28 +1,26 @@
 //! Values with more decimal places than an Iceberg column that stores a `numeric` without a precision.
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field};
+use arrow::datatypes::{DataType, Field};
 use datafusion::common::Result;
 use datafusion::logical_expr::lit;
 use shoal_functions::decimals::{CHECK_SCALE, get_arrow_scale};
 
 use super::arrays::map_scalars;
 use super::numeric::BIGINT_SCALE;
-use super::{Bound, NUMERIC, SqlType, Typer, call_kernel};
+use super::{Bound, NUMERIC, Typer, call_kernel, is_constant};
 use crate::ColumnRule;
 
 /// Where a written value comes from.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ValueOrigin {
-    /// A literal, a parameter or an upload. It is never rounded.
+    /// A literal, a parameter or an upload.
     Supplied,
-    /// A column of a relation. The writer rounds it if nine significant digits remain.
-    Copied,
     /// Any other expression.
     Computed,
 }
 
 impl Typer {
-    /// Checks or rounds the decimal places of `value`, if `column` is a `numeric` without a precision.
+    /// Checks the decimal places of `value`, if `column` is a `numeric` without a precision.
     pub(crate) fn fit_numeric_scale(
         &self,
         value: Bound,
@@ -41,21 +39,26 @@ impl Typer {
             DataType::Decimal128(_, source_scale) => *source_scale <= scale,
             other => other.is_integer() || other.is_null(),
         };
-        match origin {
-            ValueOrigin::Supplied if !is_exact => {
-                map_scalars(self.convert_for_column(value, column)?, &|it| {
-                    let arguments = [it.expr, lit(scale.to_string()), lit(column.name())];
-                    call_kernel(CHECK_SCALE, arguments, &NUMERIC)
-                })
-            }
-            // At a scale such as 2, the writer's minimum of significant digits would refuse `total * 1.07`.
-            ValueOrigin::Computed if !is_exact && scale < BIGINT_SCALE as i8 => {
-                let target = SqlType::new(DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale));
-                map_scalars(self.convert_for_column(value, column)?, &|it| {
-                    self.bind_cast(it, &target)
-                })
-            }
-            _ => Ok(value),
+        // A quotient can fill any scale. The writer rounds it if nine significant digits remain. Unless
+        // it is a constant, its type has no fixed scale.
+        let is_approximate = origin == ValueOrigin::Computed
+            && scale >= BIGINT_SCALE as i8
+            && (is_constant(&value.expr) || get_decimal_type(value.get_type()).is_none());
+        if is_exact || is_approximate {
+            return Ok(value);
         }
+        map_scalars(self.convert_for_column(value, column)?, &|it| {
+            let arguments = [it.expr, lit(scale.to_string()), lit(column.name())];
+            call_kernel(CHECK_SCALE, arguments, &NUMERIC)
+        })
+    }
+}
+
+/// Returns `data_type`, or the type of its innermost elements, if that has a fixed scale.
+pub(crate) fn get_decimal_type(data_type: &DataType) -> Option<DataType> {
+    match data_type {
+        DataType::List(element) => get_decimal_type(element.data_type()),
+        DataType::Decimal128(..) => Some(data_type.clone()),
+        _ => None,
     }
 }

@@ -2,7 +2,7 @@
 
 use std::cell::{OnceCell, RefCell};
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Field};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::Placeholder;
 use datafusion::logical_expr::{Expr, Operator, lit};
@@ -11,7 +11,12 @@ use shoal_core::{Error, ErrorKind};
 use shoal_functions::error::wrap_error;
 use shoal_functions::json::binary::NORMALIZE;
 
-use super::{Bound, JSONB, Kind, Modifier, SqlType, TEXT, Typer, call_kernel};
+use super::{Bound, JSONB, Kind, Modifier, SqlType, TEXT, Typer, call_kernel, create_list_type};
+
+/// Returns the type of a parameter that its client declared as `text[]`. Any other array of strings is `varchar[]`.
+pub fn create_text_array_parameter_type() -> DataType {
+    DataType::List(Field::new("text", DataType::Utf8, true).into())
+}
 
 /// Returns the type of a parameter that its client declared as `text`. A `Utf8View` parameter is `varchar`.
 pub fn create_text_parameter_type() -> DataType {
@@ -67,6 +72,12 @@ impl Typer {
             Some(value @ ScalarValue::Utf8View(_)) => {
                 Bound::from_value(value.clone()).with_modifier(Modifier::Varchar)
             }
+            Some(value) if value.data_type() == create_text_array_parameter_type() => {
+                Bound::from_value(value.cast_to(&create_list_type(DataType::Utf8))?)
+            }
+            Some(value @ ScalarValue::List(_)) => {
+                Bound::from_value(value.clone()).with_text_modifier(Some(Modifier::Varchar))
+            }
             Some(value) => Bound::from_value(value.clone()),
         };
         Ok(match self.parameters.inferred_flags.get(index) {
@@ -88,15 +99,21 @@ impl Typer {
             ScalarValue::Dictionary(..) => {
                 literal.data_type() == TEXT && it.try_as_str() == literal.try_as_str()
             }
+            ScalarValue::List(_) if it.data_type() == create_text_array_parameter_type() => {
+                it.cast_to(&create_list_type(DataType::Utf8)).is_ok_and(|it| it == *literal)
+            }
             _ => it == literal,
         })
     }
 
     /// For a parameter beside a `char(n)`. A client may declare the type that it is told, and as `text` the
     /// value's trailing spaces would count.
-    pub(super) fn record_varchar_parameter(&self, placeholder: &Placeholder) {
+    pub(super) fn record_varchar_parameter(&self, placeholder: &Placeholder, is_array: bool) {
         if let Some(index) = parse_index(&placeholder.id) {
-            self.parameters.values.borrow_mut()[index].get_or_insert(ScalarValue::Utf8View(None));
+            self.parameters.values.borrow_mut()[index].get_or_insert(match is_array {
+                true => ScalarValue::new_null_list(TEXT, true, 1),
+                false => ScalarValue::Utf8View(None),
+            });
         }
     }
 

@@ -8,7 +8,9 @@ use shoal_core::ErrorKind;
 use shoal_functions::error::wrap_error;
 use shoal_functions::{lists, strings};
 
-use super::{Bound, Kind, ROW_FIELD_KEY, TEXT, Typer, call_function, call_kernel, has_no_names};
+use super::{
+    Bound, CharType, Kind, ROW_FIELD_KEY, TEXT, Typer, call_function, call_kernel, has_no_names,
+};
 use crate::ColumnRule;
 use crate::dialects::Dialect;
 
@@ -20,6 +22,20 @@ impl Typer {
     /// Binds `ROW(values…)`. A string literal stays untyped, for a comparison with another row.
     pub(crate) fn bind_row(&self, values: Vec<Bound>) -> Result<Bound> {
         call_function("struct", values.into_iter().map(Bound::normalize).collect())
+    }
+
+    /// As [`Self::bind_row`], for a row that is a value, in which a `char(n)` keeps its padding and its type.
+    pub(super) fn bind_padded_row(&self, _: &str, values: Vec<Bound>) -> Result<Bound> {
+        let char_types = values.iter().map(Bound::get_char_type).collect_vec();
+        let row = self.bind_row(values.into_iter().map(|it| self.pad_char(it)).try_collect()?)?;
+        let DataType::Struct(fields) = row.get_type() else { return Ok(row) };
+        if char_types.iter().all(Option::is_none) {
+            return Ok(row);
+        }
+        let fields = fields.iter().zip(char_types);
+        let target =
+            DataType::Struct(fields.map(|it| declare_char(Field::clone(it.0), it.1)).collect());
+        Ok(row.cast_to(&target))
     }
 
     /// Returns a row with the given fields, whose names must be distinct.
@@ -38,11 +54,7 @@ impl Typer {
             call_function(name, arguments.into_iter().map(|it| self.pad_char(it)).try_collect()?)?;
         let DataType::Struct(fields) = row.get_type() else { return Ok(row) };
         let fields = fields.iter().zip(char_types).map(|(field, char_type)| {
-            let field = Field::clone(field).with_metadata([(ROW_FIELD_KEY, "")]);
-            match char_type {
-                Some(it) => ColumnRule::CharLength(it.length.unwrap_or_default()).attach_to(field),
-                None => field,
-            }
+            declare_char(Field::clone(field).with_metadata([(ROW_FIELD_KEY, "")]), char_type)
         });
         let target = DataType::Struct(fields.collect());
         Ok(row.cast_to(&target))
@@ -131,12 +143,13 @@ impl Typer {
     }
 
     /// Converts the fields at each position so that they can be compared. Returns `None` unless all
-    /// `operands` are rows with the same number of fields, and their types differ.
+    /// `operands` are rows with the same number of fields, and their types differ or have a padded `char(n)`.
     pub(super) fn unify_fields(&self, operands: &[Bound]) -> Result<Option<Vec<Bound>>> {
         let rows: Option<Vec<_>> = operands.iter().map(Bound::list_fields).collect();
         let Some(rows) = rows.filter(|rows| {
             rows.iter().map(Vec::len).all_equal()
-                && !operands.iter().map(Bound::get_type).all_equal()
+                && (!operands.iter().map(Bound::get_type).all_equal()
+                    || rows.iter().flatten().any(|it| it.1.is_untrimmed_char()))
         }) else {
             return Ok(None);
         };
@@ -187,6 +200,11 @@ impl Typer {
         parts.push(create_text(")"));
         Ok(keep_null(&row, call_function("concat", parts)?))
     }
+}
+
+/// The field gets no length: its value is already padded, and a `UNION` may add rows with other lengths.
+fn declare_char(field: Field, char_type: Option<CharType>) -> Field {
+    if char_type.is_some() { ColumnRule::CharLength(0).attach_to(field) } else { field }
 }
 
 /// Makes `result`, which is computed from the fields of `row`, NULL where `row` is.

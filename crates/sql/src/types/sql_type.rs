@@ -126,8 +126,6 @@ pub(crate) enum Modifier {
     Char(CharType),
     /// A map whose keys or values are `char(n)`. They are trimmed.
     CharEntries([Option<CharType>; 2]),
-    /// A row of Trino's dialect, with one bit for each field that is a trimmed `char(n)`.
-    CharFields(u64),
     /// `varchar`, which differs from `text` only in a comparison with `char(n)`.
     Varchar,
     /// Text from the path of a Parquet directory. The values decide the type of such a column, so it
@@ -193,7 +191,8 @@ impl SqlType {
             // A Hive or Delta table declares `char(n)` on the field of an array's element.
             (Kind::Array, _) => {
                 let char_type = sql_type.get_element_type().and_then(|it| it.get_char_type());
-                sql_type.with_char_type(char_type.filter(|it| it.is_foreign))
+                let char_type = char_type.filter(|it| it.is_foreign);
+                sql_type.with_char_type(char_type.or(CharType::from_field(field)))
             }
             _ => sql_type,
         }
@@ -218,13 +217,10 @@ impl SqlType {
 
     /// Returns the type of `field`, which is the part at `index` of this array or row.
     pub(crate) fn get_part_type(&self, index: usize, field: &Field) -> Self {
-        let part_type =
-            match self.trino_type.as_ref().and_then(|it| it.list_parts().get(index).copied()) {
-                Some(trino_type) => Self::from_field(field).with_trino_type(trino_type.clone()),
-                None => Self::from_field(field),
-            };
-        let is_char = matches!(self.modifier, Modifier::CharFields(mask) if mask.unbounded_shr(index as u32) & 1 == 1);
-        part_type.with_char_type(is_char.then_some(CharType::TRIMMED))
+        match self.trino_type.as_ref().and_then(|it| it.list_parts().get(index).copied()) {
+            Some(trino_type) => Self::from_field(field).with_trino_type(trino_type.clone()),
+            None => Self::from_field(field),
+        }
     }
 
     /// Returns the types of the keys and of the values, or `None` unless this is a map.
@@ -232,10 +228,10 @@ impl SqlType {
         let DataType::Map(entries, _) = &self.data_type else { return None };
         let DataType::Struct(fields) = entries.data_type() else { return None };
         let char_types = if let Modifier::CharEntries(it) = self.modifier { it } else { [None; 2] };
-        Some(
-            [0, 1]
-                .map(|it| Self::new(fields[it].data_type().clone()).with_char_type(char_types[it])),
-        )
+        Some([0, 1].map(|index| {
+            let char_type = char_types[index].or(Self::from_field(&fields[index]).get_char_type());
+            Self::new(fields[index].data_type().clone()).with_char_type(char_type)
+        }))
     }
 
     pub(crate) fn create_array_type(&self) -> Self {

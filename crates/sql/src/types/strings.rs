@@ -99,10 +99,12 @@ impl Typer {
     ) -> Result<Bound> {
         if text.expr.as_literal().is_some_and(ScalarValue::is_null) {
             return Bound::create_null(&TEXT);
-        } else if start.get_type().is_string() && length.get_type().is_string() {
-            let message = "substring with a SIMILAR pattern and an escape is not supported; \
-                cast the arguments to integer if they are a position and a length";
-            return Err(wrap_error(ErrorKind::Unsupported, message));
+        } else if [&start, &length].iter().all(|it| {
+            it.get_type().is_string() || it.get_type().is_null() && it.expr.as_literal().is_some()
+        }) {
+            let arguments = [text, start, length].map(|it| self.convert(it, &TEXT));
+            let arguments: Vec<_> = arguments.into_iter().try_collect()?;
+            return call_kernel(regex::SIMILAR_SUBSTRING, arguments, &TEXT);
         }
         let [start, length] =
             [start, length].map(|it| self.convert_implicitly(name, it, &DataType::Int64));

@@ -12,8 +12,7 @@ use super::arrays::map_elements;
 use super::numeric::NUMERIC;
 use super::{
     Bound, CharType, INTERVAL, JSON, JSONB, Kind, Modifier, SqlType, TEXT, TIME, TIMESTAMP, Typer,
-    UUID, call_function, call_kernel, create_list_type, create_timestamptz_type,
-    create_unsupported_error,
+    UUID, call_kernel, create_list_type, create_timestamptz_type, create_unsupported_error,
 };
 use crate::ColumnRule;
 
@@ -87,13 +86,9 @@ impl Typer {
             _ => None,
         };
         match name {
-            _ if let Some(name) = get_element_name(name) => map_elements(value, |element| {
-                let element = self.apply_length(element, name)?;
-                match element.get_char_type() {
-                    Some(_) => Err(create_unsupported_error("an array of char(n)")),
-                    None => Ok(element),
-                }
-            }),
+            _ if let Some(name) = get_element_name(name) => {
+                map_elements(value, |element| self.apply_length(element, name))
+            }
             Name::Varchar(length) | Name::CharVarying(length) | Name::CharacterVarying(length)
                 if let Some(length) = get_length(length) =>
             {
@@ -101,8 +96,8 @@ impl Typer {
             }
             Name::Char(length) | Name::Character(length) => {
                 let length = get_length(length).unwrap_or(1);
-                let text =
-                    call_function("rtrim", vec![truncate(characters::TRUNCATE, value, length)?])?;
+                let text = truncate(characters::TRUNCATE, value, length)?;
+                let text = call_kernel(characters::TRIM_SPACES, [text.expr], &TEXT)?;
                 let char_type = CharType {
                     length: Some(length),
                     is_trimmed: true,

@@ -2,7 +2,7 @@
 
 use datafusion::common::Result;
 use datafusion::logical_expr::expr::{InSubquery, SetComparison, SetQuantifier};
-use datafusion::logical_expr::{Expr, Operator};
+use datafusion::logical_expr::{Expr, Operator, lit};
 use datafusion::sql::sqlparser::ast::{
     self, Expr as Syntax, FunctionArg, FunctionArgExpr, FunctionArguments,
 };
@@ -13,6 +13,7 @@ use shoal_functions::lists::parse_comparison;
 
 use super::functions::{get_function_name, list_arguments};
 use super::{negate_if, skip_parentheses};
+use crate::bind::keys::remove_spellings;
 use crate::bind::views::origins::check_positions;
 use crate::bind::{Binder, BoundQuery};
 use crate::parse::get_packed_list;
@@ -207,13 +208,34 @@ impl Binder<'_> {
             Operand::Fields(fields) => fields,
             Operand::Value(value) => vec![value],
         };
-        if !is_membership(op, is_all) && values.len() > 1 {
+        let query = self.bind_compared_subquery(query, values.len())?;
+        match !is_membership(op, is_all) && values.len() > 1 {
+            true => self.compare_row_with_subquery(values, op, query, is_all),
+            false => self.compare_with_subquery(values, op, query, is_all),
+        }
+    }
+
+    /// `ANY` is `true IN (SELECT <comparison> …)`, and `ALL` is `false NOT IN (SELECT <comparison> …)`.
+    fn compare_row_with_subquery(
+        &self,
+        fields: Vec<Bound>,
+        op: Operator,
+        query: BoundQuery,
+        is_all: bool,
+    ) -> Result<Expr> {
+        if fields.iter().any(|it| it.expr.is_volatile()) {
             return Err(create_unsupported_error(format!(
-                "comparing a row constructor by {op} with ANY or ALL (subquery)"
+                "comparing a row constructor that is volatile by {op} with ANY or ALL (subquery)"
             )));
         }
-        let query = self.bind_compared_subquery(query, values.len())?;
-        self.compare_with_subquery(values, op, query, is_all)
+        let convert_field = |field: Bound| {
+            let expr = self.get_scope().convert_to_outer(remove_spellings(field.expr))?;
+            Ok(Bound { expr, ..field })
+        };
+        let fields: Vec<_> = fields.into_iter().map(convert_field).collect::<Result<_>>()?;
+        let test = self.typer.compare_fields(&fields, op, &query.list_values())?;
+        let subquery = self.project_query(query, vec![Bound::from_condition(test)])?;
+        Ok(Expr::InSubquery(InSubquery::new(lit(!is_all).into(), subquery.into_subquery(), is_all)))
     }
 
     /// `query` has a column for each of `values`.

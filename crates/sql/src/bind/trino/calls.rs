@@ -93,18 +93,12 @@ impl Binder<'_> {
     }
 
     fn call_with_lambdas(&mut self, name: &str, arguments: Vec<Argument>) -> Result<Bound> {
-        let char_type = match name {
-            "$subscript" | "element_at" => list_values(&arguments)
-                .first()
-                .and_then(|it| it.sql_type.get_element_type()?.get_char_type()),
-            _ => None,
-        };
         let Resolution { function, arguments, result_type } =
             self.resolve_overload(name, arguments)?;
         let (name, mut values) = (function.get_name(), list_values(&arguments));
         let result = match (function.definition, result_type) {
             (Definition::Kernel, Some(result_type)) => {
-                call_trino_kernel(name, list_exprs(values), result_type)?.with_char_type(char_type)
+                call_trino_kernel(name, list_exprs(values), result_type)?
             }
             (Definition::Postgres(name), Some(result_type)) => self
                 .bind_scalar_call(name, values)

@@ -3,6 +3,7 @@
 //! Trino joins those by `=`, so a row that holds NULL matches none, whereas it matches an equal one in any
 //! other position. Conjuncts are pushed down the bound plan as Trino pushes them.
 
+use std::collections::HashSet;
 use std::mem;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
@@ -13,31 +14,54 @@ use datafusion::logical_expr::{
     BinaryExpr, Distinct, Expr, ExprSchemable, Join, JoinType, LogicalPlan, Operator, lit,
 };
 use itertools::Itertools;
-use shoal_functions::{Kernel, numeric};
+use shoal_functions::lazy_coalesce;
+use shoal_functions::trino::lambdas;
 
 use crate::bind::expression::functions::count_nodes;
-use crate::optimize::plans::{grow_stack, list_columns, replace_columns, simplify_expression};
+use crate::optimize::plans::{
+    contains_subquery, grow_stack, list_columns, replace_columns, simplify_expression,
+};
 use crate::types::is_constant;
 use crate::types::trino::require_equality;
 
 /// Nested projections can double a conjunct at each level.
 const MAX_SUBSTITUTED_NODE_COUNT: usize = 1024;
-const ARITHMETIC_KERNELS: [Kernel; 3] = [numeric::ADD, numeric::MULTIPLY, numeric::SUBTRACT];
+/// Trino's optimiser takes any other function, unless it has a lambda, to be NULL if an argument is.
+const NULL_ACCEPTING_FUNCTIONS: [&str; 6] = [
+    "coalesce",
+    lazy_coalesce::NAME,
+    "make_array",
+    "pg.trino_concat_ws",
+    "pg.trino_format",
+    "struct",
+];
 
 /// Makes each such test in `plan` compare by `=`.
 pub(in crate::bind) fn rewrite_filtered_lookups(plan: LogicalPlan) -> Result<LogicalPlan> {
-    push_conjuncts(plan, Vec::new())
+    push_conjuncts(plan, Vec::new(), None)
 }
 
-/// `conjuncts` read the columns of `plan`, and are true in each row that is needed.
-fn push_conjuncts(plan: LogicalPlan, mut conjuncts: Vec<Expr>) -> Result<LogicalPlan> {
+/// `conjuncts` read the columns of `plan`, and are true in each row that is needed. `read_columns` are those
+/// that the operators above read, if they are known.
+fn push_conjuncts(
+    plan: LogicalPlan,
+    mut conjuncts: Vec<Expr>,
+    read_columns: Option<&HashSet<Column>>,
+) -> Result<LogicalPlan> {
+    let is_read = |index| {
+        read_columns
+            .is_none_or(|it| it.contains(&Column::from(plan.schema().qualified_field(index))))
+    };
+    let input_columns = list_read_columns(&plan, is_read);
     let select_conjuncts = |exprs: &[Expr]| substitute_columns(&conjuncts, plan.schema(), exprs);
     let mut input_conjuncts = Vec::new();
     match &plan {
         LogicalPlan::Filter(filter) => conjuncts.extend(list_conjuncts(&filter.predicate)),
         LogicalPlan::Projection(projection) => conjuncts = select_conjuncts(&projection.expr),
         LogicalPlan::Aggregate(aggregate) if aggregate.group_expr.is_empty() => {
-            let filter = aggregate.aggr_expr.iter().map(find_filter).all_equal_value();
+            // Trino first removes the unused aggregates.
+            let calls = aggregate.aggr_expr.iter().enumerate().filter(|it| is_read(it.0));
+            let filter = calls.map(|it| find_filter(it.1)).all_equal_value();
             conjuncts = filter.ok().flatten().map(list_conjuncts).unwrap_or_default();
         }
         LogicalPlan::Aggregate(aggregate) => conjuncts = select_conjuncts(&aggregate.group_expr),
@@ -69,9 +93,41 @@ fn push_conjuncts(plan: LogicalPlan, mut conjuncts: Vec<Expr>) -> Result<Logical
     let mut input_conjuncts = input_conjuncts.iter_mut();
     plan.map_children(|input| {
         let conjuncts = input_conjuncts.next().map_or_else(|| conjuncts.clone(), mem::take);
-        grow_stack(|| push_conjuncts(input, conjuncts)).map(Transformed::yes)
+        grow_stack(|| push_conjuncts(input, conjuncts, input_columns.as_ref()))
+            .map(Transformed::yes)
     })
     .data()
+}
+
+/// Returns the input columns that `plan` reads, or `None` if they are unknown. `is_read` tests the index of one of
+/// its own columns.
+fn list_read_columns(
+    plan: &LogicalPlan,
+    is_read: impl Fn(usize) -> bool,
+) -> Option<HashSet<Column>> {
+    let (outputs, others) = match plan {
+        LogicalPlan::Projection(projection) => (projection.expr.clone(), Vec::new()),
+        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
+            let columns = plan
+                .inputs()
+                .into_iter()
+                .flat_map(|it| it.schema().columns().into_iter().enumerate());
+            return Some(columns.filter(|it| is_read(it.0)).map(|it| it.1).collect());
+        }
+        LogicalPlan::Filter(_)
+        | LogicalPlan::Join(_)
+        | LogicalPlan::Limit(_)
+        | LogicalPlan::Sort(_)
+        | LogicalPlan::Window(_) => (list_columns(plan.schema()), plan.expressions()),
+        LogicalPlan::Aggregate(_) => (Vec::new(), plan.expressions()),
+        _ => return None,
+    };
+    let outputs = outputs.iter().enumerate().filter(|it| is_read(it.0)).map(|it| it.1);
+    let exprs = outputs.chain(&others).collect_vec();
+    // A subquery may read any column.
+    let has_subquery = exprs.iter().any(|it| contains_subquery(it))
+        || plan.inputs().iter().any(|it| matches!(it, LogicalPlan::Subquery(_)));
+    (!has_subquery).then(|| exprs.iter().flat_map(|it| it.column_refs()).cloned().collect())
 }
 
 /// Returns those `conjuncts` that read only the first columns of `schema`, as conditions on their `values`.
@@ -135,11 +191,9 @@ fn list_join_conjuncts(join: &Join, mut conjuncts: Vec<Expr>) -> Vec<Expr> {
 
 /// Returns whether `condition` is false or NULL if all columns of `input` are NULL.
 fn rejects_nulls(condition: &Expr, schema: &DFSchemaRef, input: &DFSchema) -> bool {
-    let replace_column = |node: Expr| match &node {
-        Expr::Column(column) if input.has_column(column) => {
-            Ok(Transformed::yes(lit(ScalarValue::try_from(node.get_type(schema)?)?)))
-        }
-        _ => Ok(Transformed::no(node)),
+    let replace_null = |node: Expr| match propagates_nulls(&node, input) {
+        true => Ok(Transformed::yes(lit(ScalarValue::try_from(node.get_type(schema)?)?))),
+        false => Ok(Transformed::no(node)),
     };
     grow_stack(|| match condition {
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
@@ -148,22 +202,35 @@ fn rejects_nulls(condition: &Expr, schema: &DFSchemaRef, input: &DFSchema) -> bo
         _ if !condition.column_refs().iter().any(|it| input.has_column(it)) => false,
         _ if propagates_nulls(condition, input) => true,
         _ => {
-            let value = condition.clone().transform_up(replace_column);
+            let value = condition.clone().transform_down(replace_null);
             let value = value.map(|it| simplify_expression(it.data, schema));
             matches!(value, Ok(Expr::Literal(it, _)) if it != ScalarValue::from(true))
         }
     })
 }
 
-/// Returns whether `expr` is NULL if all columns of `input` are, by the rules of operators alone.
+/// Returns whether `expr` is NULL if all columns of `input` are, by the rules of operators and functions alone.
 fn propagates_nulls(expr: &Expr, input: &DFSchema) -> bool {
     let operands = match expr {
         Expr::Column(column) => return input.has_column(column),
         Expr::BinaryExpr(it) if it.op.returns_null_on_null() => vec![&*it.left, &it.right],
+        Expr::Case(case) if case.expr.is_none() => {
+            let is_null = |it: &Expr| grow_stack(|| propagates_nulls(it, input));
+            return case
+                .when_then_expr
+                .iter()
+                .all(|(test, result)| is_null(test) || is_null(result))
+                && case.else_expr.as_deref().is_none_or(is_null);
+        }
         Expr::Cast(cast) => vec![&*cast.expr],
         Expr::InSubquery(test) if !test.negated => vec![&*test.expr],
         Expr::Not(operand) if !matches!(**operand, Expr::InSubquery(_)) => vec![&**operand],
-        Expr::ScalarFunction(call) if ARITHMETIC_KERNELS.iter().any(|it| it.is_called_by(expr)) => {
+        Expr::Like(like) => vec![&*like.expr, &like.pattern],
+        Expr::Negative(operand) => vec![&**operand],
+        Expr::ScalarFunction(call) if call.name() == "nullif" => vec![&call.args[0]],
+        Expr::ScalarFunction(call)
+            if !NULL_ACCEPTING_FUNCTIONS.contains(&call.name()) && !lambdas::is_call(expr) =>
+        {
             call.args.iter().collect()
         }
         _ => Vec::new(),

@@ -28,7 +28,7 @@ use super::{Binder, OutputColumn};
 use crate::dialects::Dialect;
 use crate::parse::{get_packed_list, get_type_text};
 use crate::types::Bound;
-use crate::types::trino::{TrinoType, create_operand_error};
+use crate::types::trino::{TrinoType, create_operand_error, erase_chars};
 
 /// The most nodes of one expression, with all copies of its operands.
 const MAX_NODE_COUNT: usize = 1 << 17;
@@ -144,7 +144,9 @@ impl Binder<'_> {
             Syntax::InList { expr, list, negated } if let Some(json) = get_packed_list(list) => {
                 let value = self.bind_expr(expr)?;
                 let has_strings = json.starts_with("[\"");
-                if has_strings != matches!(value.get_trino_type(), TrinoType::Varchar(_)) {
+                if has_strings
+                    != matches!(erase_chars(value.get_trino_type()), TrinoType::Varchar(_))
+                {
                     return Err(create_operand_error(
                         &format!("IN with {}", if has_strings { "strings" } else { "integers" }),
                         [&value],

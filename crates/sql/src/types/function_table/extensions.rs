@@ -31,7 +31,7 @@ pub(super) const FUNCTIONS: &[Function] = &[
     define("to_timestamp_nanos", "any", rule!(bind_from_units)),
 
     // Rows and maps
-    define("struct", "any, any...", Rule(|typer, _, values| typer.bind_row(values.into_iter().map(|it| typer.pad_char(it)).collect::<Result<_, _>>()?))),
+    define("struct", "any, any...", rule!(bind_padded_row)),
     define("named_struct", "any, any, any...", rule!(bind_named_row)),
     define("get_field", "any, text", Sql("x1[x2]")),
     define("make_map", "any, any, any...", rule!(bind_map)),

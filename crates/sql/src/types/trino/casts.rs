@@ -10,6 +10,7 @@ use shoal_functions::error::wrap_error;
 
 use super::TrinoType::{self, *};
 use super::call_trino_kernel;
+use super::chars::{contains_char, erase_chars};
 use super::datetime::{attach_zone, round_time, split_zoned};
 use crate::types::{Bound, TEXT, Typer, call_kernel};
 
@@ -21,7 +22,8 @@ impl Typer {
         mut target: TrinoType,
         is_try: bool,
     ) -> Result<Bound> {
-        let (source, value) = (value.get_trino_type(), value.trim_char()?);
+        let source = erase_chars(value.get_trino_type());
+        let value = value.trim_char()?.with_trino_type(source.clone());
         if !can_cast(&source, &target) {
             return Err(wrap_error(
                 ErrorKind::TypeMismatch,
@@ -45,6 +47,9 @@ impl Typer {
     /// Converts `value` to exactly `target` and its Arrow type.
     pub(crate) fn convert_trino(&self, value: Bound, target: &TrinoType) -> Result<Bound> {
         let (source, data_type) = (value.get_trino_type(), target.to_arrow());
+        if contains_char(&source) || contains_char(target) {
+            return self.convert_chars(value, target);
+        }
         // Trino's kernels cannot read a `numeric` with a scale for each value.
         let value = match source.is_nested() && contains_numeric(value.get_type()) {
             true => self.convert_operand(value, source.to_arrow())?.with_trino_type(source.clone()),
@@ -127,11 +132,17 @@ impl Typer {
                 .into_iter()
                 .zip(target.list_parts())
                 .all(|(source, target)| self.has_same_values(source, target)),
+            (Char { .. }, Varchar(None)) => true,
             _ => source == target,
         }
     }
 
-    fn cast_rows(&self, kernel_name: &str, value: Bound, target: &TrinoType) -> Result<Bound> {
+    pub(super) fn cast_rows(
+        &self,
+        kernel_name: &str,
+        value: Bound,
+        target: &TrinoType,
+    ) -> Result<Bound> {
         let [source, target_text] = [&value.get_trino_type(), target].map(|it| lit(it.encode()));
         call_trino_kernel(
             kernel_name,

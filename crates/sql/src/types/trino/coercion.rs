@@ -8,9 +8,7 @@ use shoal_functions::trino::types::MAX_DECIMAL_PRECISION;
 use super::TrinoType::{self, *};
 use super::create_operand_error;
 use crate::dialects::Dialect;
-use crate::types::{
-    Bound, CharType, SqlType, Typer, call_function, create_case, create_unsupported_error,
-};
+use crate::types::{Bound, SqlType, Typer, call_function, create_case, create_unsupported_error};
 
 /// Returns the precision and the scale of the decimal that an exact number converts to.
 pub(super) fn get_digits(number_type: &TrinoType) -> Option<(u8, u8)> {
@@ -50,6 +48,9 @@ impl Typer {
                 create_decimal_type((left.0 - left.1).max(right.0 - right.1) + scale, scale)
             }
             (Varchar(left), Varchar(right)) => Varchar(left.zip(*right).map(|it| it.0.max(it.1))),
+            (Char { is_foreign: true }, Char { .. } | Varchar(_))
+            | (Char { .. } | Varchar(_), Char { is_foreign: true }) => Char { is_foreign: true },
+            (Char { .. }, Varchar(_)) | (Varchar(_), Char { .. }) => TrinoType::VARCHAR,
             (Time(left), Time(right)) => Time(*left.max(right)),
             (Date, Timestamp(precision)) | (Timestamp(precision), Date) => Timestamp(*precision),
             (Timestamp(left), Timestamp(right)) => Timestamp(*left.max(right)),
@@ -108,14 +109,9 @@ impl Typer {
     /// Returns the type of a column of `VALUES`, of a set operation or of `USING`, in any dialect.
     pub(crate) fn find_column_type(&self, values: &[&Bound], construct: &str) -> Result<SqlType> {
         match self.dialect {
-            Dialect::Trino => {
-                let common = self.find_common_trino_type(values.iter().copied(), construct)?;
-                // The trailing spaces of any other text count.
-                let is_char = |it: &&Bound| it.get_char_type().is_some() || it.get_type().is_null();
-                let char_type =
-                    CharType::find_common(values).filter(|_| values.iter().all(is_char));
-                Ok(SqlType::from_trino_type(common).with_char_type(char_type))
-            }
+            Dialect::Trino => self
+                .find_common_trino_type(values.iter().copied(), construct)
+                .map(SqlType::from_trino_type),
             _ => self.find_common_type(values, construct),
         }
     }
@@ -123,10 +119,7 @@ impl Typer {
     /// Converts `value` to the result of [`Self::find_column_type`].
     pub(crate) fn coerce_column(&self, value: Bound, target: &SqlType) -> Result<Bound> {
         match self.dialect {
-            Dialect::Trino => {
-                let value = self.convert_trino(value.trim_char()?, &target.get_trino_type())?;
-                Ok(value.with_char_type(target.get_char_type()))
-            }
+            Dialect::Trino => self.convert_trino(value, &target.get_trino_type()),
             _ => self.coerce(value, target),
         }
     }
@@ -174,7 +167,7 @@ impl Typer {
     ) -> Result<Bound> {
         let (value_type, common) =
             (value.get_trino_type(), self.find_common_trino_type([&value, &other], name)?);
-        if matches!(value_type, Varchar(_))
+        if matches!((&value_type, other.get_char_type()), (Varchar(_), None))
             || value_type == common && (common.is_integer() || matches!(common, Decimal(..)))
         {
             let other =
@@ -193,8 +186,7 @@ impl Typer {
 
     pub(crate) fn bind_trino_row(&self, fields: Vec<Bound>) -> Result<Bound> {
         let row_type = Row(fields.iter().map(|it| (None, it.get_trino_type())).collect());
-        let modifier = CharType::describe_fields(&fields);
         let fields = fields.into_iter().map(Bound::trim_char).try_collect()?;
-        Ok(self.bind_row(fields)?.with_trino_type(row_type).with_modifier(modifier))
+        Ok(self.bind_row(fields)?.with_trino_type(row_type))
     }
 }

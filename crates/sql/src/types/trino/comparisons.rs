@@ -9,6 +9,7 @@ use shoal_functions::foreign;
 use shoal_functions::trino::lambdas;
 
 use super::TrinoType::*;
+use super::chars::copy_chars;
 use super::{call_trino_kernel, split_zoned};
 use crate::dialects::Dialect;
 use crate::types::keys::get_sort_key;
@@ -179,10 +180,14 @@ impl Typer {
         // A parameter that was sent as text, or a directory's name, takes the type of the others.
         let is_untyped =
             |it: &Bound| it.is_unknown() || it.sql_type.modifier == Modifier::PartitionValue;
-        let common = self
+        let mut common = self
             .find_common_trino_type(operands.iter().filter(|it| !is_untyped(it)), "a comparison")?;
+        operands.iter().for_each(|it| copy_chars(&mut common, &it.get_trino_type()));
+        // The first operand is compared with each other one, and only a date can be compared with such a bound.
+        let is_date_column = |it: &Bound| it.get_kind() == Kind::Date && !is_constant(&it.expr);
         let is_date_with_constants =
-            operands.iter().all(|it| is_constant(&it.expr) != (it.get_kind() == Kind::Date));
+            operands[1..].iter().all(|it| is_date_column(it) != is_date_column(&operands[0]))
+                && operands.iter().all(|it| is_constant(&it.expr) != (it.get_kind() == Kind::Date));
         let convert = |operand: Bound| match &common {
             // This leaves the column of dates as it is, so that it prunes files.
             TimestampTz(..) if is_date_with_constants && operand.get_kind() == Kind::Date => {

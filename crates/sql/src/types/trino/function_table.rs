@@ -16,9 +16,10 @@ pub(crate) struct Function {
     /// Its names, separated by spaces. Only a definition can call a name that starts with `$`.
     names: &'static str,
     /// Separated by a comma and a space. `t=x` has the default `x`, and `t...` repeats. A capital letter
-    /// is a type variable. An argument converts to a concrete type, and keeps its own for one of these:
+    /// is a type variable. `C` is `char(n)` if any of its arguments is, and `K` if the first is, because the
+    /// function compares them. An argument converts to a concrete type, and keeps its own for one of these:
     ///
-    /// - `any`, `integral`, `float`, `decimal`, `varchar`, `time`, `timestamp`, `timestamptz`, `interval`;
+    /// - `any`, `integral`, `float`, `decimal`, `char`, `varchar`, `time`, `timestamp`, `timestamptz`, `interval`;
     /// - `temporal`: a date, a time or either timestamp;
     /// - `zoned`: a `timestamptz` that a kernel gets with its zone;
     /// - `pattern`: a regular expression; `function`: a lambda.
@@ -202,7 +203,9 @@ const FUNCTIONS: &[Function] = &[
     // Text
     define("length", "varchar", "bigint", Postgres("length")),
     define("length", "varbinary", "bigint", Postgres("length")),
+    define("lower", "char", "", rule!(bind_case_mapping)),
     define("lower", "varchar", "", rule!(bind_case_mapping)),
+    define("upper", "char", "", rule!(bind_case_mapping)),
     define("upper", "varchar", "", rule!(bind_case_mapping)),
     define("concat", "varchar, varchar, varchar...", "", rule!(bind_trino_concat)),
     define("concat", "varbinary, varbinary, varbinary...", "", rule!(bind_trino_concat)),
@@ -379,15 +382,15 @@ const FUNCTIONS: &[Function] = &[
     // Arrays
     define("cardinality", "array(T)", "", rule!(bind_trino_cardinality)),
     define("element_at", "array(T), bigint", "T", Kernel),
-    define("contains", "array(T), T", "boolean", Kernel),
-    define("contains_sequence", "array(T), array(T)", "boolean", Kernel),
-    define("arrays_overlap", "array(T), array(T)", "boolean", Kernel),
-    define("array_position", "array(T), T", "bigint", Kernel),
-    define("array_remove", "array(T), T", "x1", Kernel),
+    define("contains", "array(C), C", "boolean", Kernel),
+    define("contains_sequence", "array(C), array(C)", "boolean", Kernel),
+    define("arrays_overlap", "array(C), array(C)", "boolean", Kernel),
+    define("array_position", "array(C), C", "bigint", Kernel),
+    define("array_remove", "array(K), K", "x1", Kernel),
     define("array_distinct", "array(T)", "x1", Kernel),
-    define("array_except", "array(T), array(T)", "x1", Kernel),
-    define("array_intersect", "array(T), array(T)", "x1", Kernel),
-    define("array_union", "array(T), array(T)", "", Sql("array_distinct(x1 || x2)")),
+    define("array_except", "array(K), array(K)", "x1", Kernel),
+    define("array_intersect", "array(K), array(K)", "x1", Kernel),
+    define("array_union", "array(K), array(K)", "", Sql("array_distinct(x1 || x2)")),
     define("array_sort", "array(T)", "x1", Kernel),
     define("$array_sort_by array_sort", "array(T), function", "", HigherOrder),
     define("array_min", "array(T)", "T", Kernel),

@@ -6,6 +6,7 @@
 
 mod aggregates;
 mod casts;
+mod chars;
 mod coercion;
 mod comparisons;
 mod datetime;
@@ -27,6 +28,7 @@ use shoal_functions::error::wrap_error;
 use shoal_functions::trino::find_kernel;
 pub(crate) use shoal_functions::trino::types::TrinoType;
 
+pub(crate) use self::chars::erase_chars;
 pub(crate) use self::comparisons::require_equality;
 pub(crate) use self::datetime::split_zoned;
 pub use self::function_table::list_function_names;
@@ -39,12 +41,17 @@ impl SqlType {
         match &self.trino_type {
             Some(trino_type) => TrinoType::clone(trino_type),
             None if self.kind == Kind::Bytea => TrinoType::Varbinary,
-            None => TrinoType::from_arrow(&self.data_type),
+            None => {
+                let mut trino_type = TrinoType::from_arrow(&self.data_type);
+                self.declare_chars(&mut trino_type);
+                trino_type
+            }
         }
     }
 
     pub(crate) fn with_trino_type(mut self, trino_type: TrinoType) -> Self {
         self.trino_type = None;
+        self = self.add_char_modifier(&trino_type);
         self.trino_type = (trino_type != self.get_trino_type()).then(|| Arc::new(trino_type));
         self
     }

@@ -174,6 +174,7 @@ impl Typer {
                 self.bind_trino_row(vec![create_varchar("timestamp"), self.convert_to_pair(value)?])
             }
             Unknown | Boolean | Varchar(_) | Json => Ok(value),
+            Char { .. } => value.trim_char(),
             other if other.is_number() => Ok(value),
             _ => Err(create_operand_error("function format", [&value])),
         };
@@ -268,7 +269,9 @@ impl Typer {
     ) -> Result<Bound> {
         let value_type = map.get_trino_type().list_parts()[1].clone();
         match key.get_trino_type() {
-            Varchar(_) => Ok(self.bind_subscript(map, key)?.with_trino_type(value_type)),
+            Varchar(_) | Char { .. } => {
+                Ok(self.bind_subscript(map, key)?.with_trino_type(value_type))
+            }
             _ => call_trino_kernel(name, [map.expr, key.expr], value_type),
         }
     }

@@ -6,6 +6,7 @@ use datafusion::common::Result;
 use itertools::Itertools;
 
 use super::TrinoType::{self, *};
+use super::chars::{contains_char, copy_chars, erase_chars};
 use super::{Function, call_trino_kernel};
 use crate::types::{Bound, Typer};
 
@@ -71,6 +72,7 @@ impl Typer {
             let argument = match self.has_same_values(&source, &target)
                 && (source.is_nested() || source == target)
                 && !argument.is_unknown()
+                && !argument.is_untrimmed_char()
             {
                 true => argument.with_trino_type(target.clone()),
                 false if *parameter == "any" || *parameter == "function" => argument,
@@ -89,8 +91,11 @@ impl Typer {
     /// Returns the type that an argument of `source` gets for a `parameter` without variables.
     fn find_parameter_type(&self, parameter: &str, source: &TrinoType) -> Option<TrinoType> {
         match (parameter, source) {
-            ("any" | "function", _)
-            | ("decimal", Decimal(..))
+            ("any" | "function", _) | ("char", Char { .. }) => Some(source.clone()),
+            _ if contains_char(source) => {
+                self.find_parameter_type(parameter, &erase_chars(source.clone()))
+            }
+            ("decimal", Decimal(..))
             | ("float", Real | Double)
             | ("varchar" | "pattern", Varchar(_))
             | ("time", Time(_))
@@ -103,7 +108,7 @@ impl Typer {
             ("temporal", Date | Time(_) | Timestamp(_) | TimestampTz(..))
             | ("interval", IntervalDayToSecond | IntervalYearToMonth) => Some(source.clone()),
             ("temporal", Unknown) => Some(Date),
-            ("decimal" | "float" | "varchar" | "time" | "timestamp", _) => None,
+            ("char" | "decimal" | "float" | "varchar" | "time" | "timestamp", _) => None,
             _ if is_generic(parameter) => None,
             _ => TrinoType::parse(parameter)
                 .ok()
@@ -121,7 +126,14 @@ impl Typer {
         let Some((name, parts)) = pattern.strip_suffix(')').and_then(|it| it.split_once('('))
         else {
             let variable = variables.entry(pattern.to_owned()).or_insert(Unknown);
-            *variable = self.find_supertype(variable, source)?;
+            let mut common = self.find_supertype(variable, source)?;
+            if matches!(pattern, "C" | "K") {
+                copy_chars(&mut common, variable);
+            }
+            if pattern == "C" {
+                copy_chars(&mut common, source);
+            }
+            *variable = common;
             return Some(());
         };
         let parts = if name == "array" { vec![parts] } else { parts.split(',').collect() };
