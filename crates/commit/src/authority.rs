@@ -10,7 +10,7 @@ use shoal_ledger::{QueryHeader, WriteMarker};
 
 use crate::CommitEnvironment;
 use crate::observation::{has_all_snapshots_from, has_snapshot};
-use crate::steps::Step;
+use crate::steps::History;
 
 /// An empty file in the directory of a write that has failed, until its query expires.
 pub const FAILURE_MARKER_NAME: &str = "_shoal-failed";
@@ -57,11 +57,15 @@ async fn may_be_rolled_back(
     let deadline = ledger.get_uptime() + TRACE_SEARCH_TIMEOUT;
     loop {
         let traces = has_traces(environment, header, marker).await;
-        // Each trace follows the first step, so that is read last.
-        if traces == Ok(false)
-            || ledger.read_write_step::<Step>(header.query_id, 0).await?.is_some()
-        {
+        if traces == Ok(false) {
             return Ok(false);
+        }
+        // Each trace follows the first step, and that of a failure the last, so the steps are read last.
+        let has_failed = has_failure_trace(environment, header, marker).await == Ok(true);
+        let mut history = History { ledger, query_id: header.query_id, steps: Vec::new() };
+        history.read_steps().await?;
+        if !history.steps.is_empty() {
+            return Ok(has_failed && !history.has_failed() && history.get_outcome().is_none());
         } else if !traces.is_err_and(|it| it.kind.is_transient()) || ledger.get_uptime() > deadline
         {
             return Ok(true);
@@ -79,21 +83,16 @@ async fn has_traces<E: CommitEnvironment>(
     // Other writers' commits and expiries are no evidence of a rollback. They can only hide one, and none
     // has happened if this process ran beside the accepting one.
     let may_have_stopped = !environment.get_ledger().has_seen_member(header.accepted_by);
-    let Some((table, directory_url)) = marker.table.as_ref().zip(marker.directory_url.as_ref())
-    else {
+    let Some(table) = marker.table.as_ref().filter(|_| marker.directory_url.is_some()) else {
         // A write without files, such as a drop, has nowhere to leave a trace.
         return Ok(may_have_stopped);
-    };
-    let has_failure_marker = async || {
-        let names = environment.list_files(table, directory_url).await?;
-        Result::<_>::Ok(names.iter().any(|it| it == FAILURE_MARKER_NAME))
     };
     if table.is_new {
         let since = header.accepted_at + CLOCK_SKEW_MARGIN;
         return Ok(environment.has_manifest_list(table, marker.plan_id).await?
             || may_have_stopped
                 && environment.has_manifests(table, marker.plan_id, since).await?
-            || has_failure_marker().await?);
+            || has_failure_trace(environment, header, marker).await?);
     }
     let object = environment.load_object(&table.namespace, &table.name).await?;
     // Without its table, the write cannot commit again.
@@ -102,5 +101,32 @@ async fn has_traces<E: CommitEnvironment>(
     };
     Ok(has_snapshot::<E>(&object, marker.plan_id)
         || may_have_stopped && !has_all_snapshots_from::<E>(&object, table.min_sequence_number)
-        || has_failure_marker().await?)
+        || has_failure_trace(environment, header, marker).await?)
+}
+
+/// Leaves the trace of a failure in the lake.
+pub(crate) async fn mark_failure(
+    environment: &impl CommitEnvironment,
+    marker: &WriteMarker,
+) -> Result<()> {
+    match marker.table.as_ref().zip(marker.directory_url.as_ref()) {
+        Some((table, url)) => environment.write_failure_marker(table, url).await,
+        None => Ok(()),
+    }
+}
+
+/// Returns whether the write has failed, or may have before a stop of all nodes.
+async fn has_failure_trace(
+    environment: &impl CommitEnvironment,
+    header: &QueryHeader,
+    marker: &WriteMarker,
+) -> Result<bool> {
+    let ledger = environment.get_ledger();
+    let Some((table, url)) = marker.table.as_ref().zip(marker.directory_url.as_ref()) else {
+        return Ok(false);
+    };
+    Ok(environment.list_files(table, url).await?.iter().any(|it| it == FAILURE_MARKER_NAME)
+        || marker.generation.is_some()
+            && !ledger.has_seen_member(header.accepted_by)
+            && ledger.read_write_generation().await? != marker.generation)
 }

@@ -81,7 +81,7 @@ pub trait CommitEnvironment: Send + Sync {
     /// writer fail, so that the next version that is loaded is final.
     async fn check_finality(
         &self,
-        _namespace: &str,
+        _plan: &WritePlan,
         _object: &Self::Object,
         _can_write: bool,
     ) -> Result<()> {
@@ -110,6 +110,11 @@ pub trait CommitEnvironment: Send + Sync {
     /// Tells other engines that `plan` has applied. `table` is the one that it has updated, since then.
     async fn announce_commit(&self, plan: &WritePlan, table: Option<&Self::Object>) -> Result<()>;
 
+    /// Releases the locks that a lost node took in the catalog for `plan`, which has ended.
+    async fn release_locks(&self, _plan: &WritePlan) -> Result<()> {
+        Ok(())
+    }
+
     /// Returns the request that applies `plan` with `files`, only if the object is still `base`.
     async fn prepare_request(
         &self,
@@ -118,7 +123,7 @@ pub trait CommitEnvironment: Send + Sync {
         base: Option<Self::Object>,
     ) -> Result<Self::Request>;
 
-    /// Sends `request`, at most once.
+    /// Sends `request`. Like a proxy, it may repeat the request at once.
     async fn send_request(&self, plan: &WritePlan, request: &Self::Request) -> Reply;
 
     /// Completes or undoes a request of `plan` that the catalog could not make conditional. Any node

@@ -8,7 +8,7 @@ use shoal_core::{Error, ErrorKind, Result};
 use crate::steps::SentRequest;
 use crate::{Change, CommitEnvironment, WritePlan};
 
-/// Marks the version of a view that a write created.
+/// Marks the version of a view that a write created, or a table whose UUID the catalog chose.
 pub const WRITE_ID_KEY: &str = "shoal.write-id";
 
 /// What the catalog shows of a write.
@@ -70,7 +70,8 @@ fn find_movable_uuid<'a>(plan: &'a WritePlan, requests: &[SentRequest]) -> Optio
     let has_refusal = requests.iter().any(|it| it.refusal.is_some());
     match &plan.change {
         Change::CreateTable { staged, .. }
-            if requests.iter().any(|it| it.refusal == Some(ErrorKind::WriteConflict)) =>
+            if staged["properties"][WRITE_ID_KEY].is_null()
+                && requests.iter().any(|it| it.refusal == Some(ErrorKind::WriteConflict)) =>
         {
             staged["table-uuid"].as_str()
         }
@@ -79,7 +80,7 @@ fn find_movable_uuid<'a>(plan: &'a WritePlan, requests: &[SentRequest]) -> Optio
         {
             Some(uuid)
         }
-        Change::Drop { uuid } if !requests.is_empty() => Some(uuid),
+        Change::Drop { uuid, .. } if !requests.is_empty() => Some(uuid),
         _ => None,
     }
 }
@@ -108,7 +109,7 @@ pub(crate) async fn observe_catalog<E: CommitEnvironment>(
         _ => environment.load_object(namespace, name).await?,
     };
     if let Some(object) = &object {
-        environment.check_finality(namespace, object, can_write).await?;
+        environment.check_finality(plan, object, can_write).await?;
     }
     let has_uuid = |uuid: &str| object.as_ref().is_some_and(|it| E::describe_object(it).0 == uuid);
     let renamed = match find_movable_uuid(plan, requests) {
@@ -126,25 +127,25 @@ pub(crate) async fn observe_catalog<E: CommitEnvironment>(
     let has_key = |object: &E::Object| {
         plan.key.as_ref().is_some_and(|it| it.is_committed(E::list_snapshots(object)))
     };
+    let write_id = plan.id.to_string();
+    let has_write_id =
+        |object: &E::Object| E::describe_object(object).1["properties"][WRITE_ID_KEY] == write_id;
+    let is_unchanged = |object: &E::Object| plan.has_expected_fields(E::describe_object(object).1);
     let observation = match &plan.change {
+        Change::CreateTable { .. } if object.as_ref().is_some_and(has_write_id) => {
+            Observation::Applied
+        }
         Change::CreateTable { staged, .. }
             if renamed.is_some() || has_uuid(staged["table-uuid"].as_str().unwrap_or_default()) =>
         {
             Observation::Applied
         }
-        Change::UpdateTable { uuid, expected_fields, .. } => {
+        Change::UpdateTable { uuid, .. } => {
             table = object.clone().filter(|_| has_uuid(uuid)).or(renamed);
             let has_applied = |it: &E::Object| {
                 let has_child =
                     E::list_snapshots(it).iter().any(|it| it.parent_id == Some(plan.id as i64));
                 has_snapshot::<E>(it, plan.id) || has_child || has_key(it)
-            };
-            let is_unchanged = |it: &E::Object| {
-                expected_fields
-                    .as_object()
-                    .into_iter()
-                    .flatten()
-                    .all(|(key, value)| E::describe_object(it).1[key] == *value)
             };
             match &table {
                 Some(table) if has_applied(table) => Observation::Applied,
@@ -155,7 +156,6 @@ pub(crate) async fn observe_catalog<E: CommitEnvironment>(
             }
         }
         Change::PutView { uuid, .. } => {
-            let write_id = plan.id.to_string();
             let versions = object
                 .iter()
                 .chain(&renamed)
@@ -178,7 +178,8 @@ pub(crate) async fn observe_catalog<E: CommitEnvironment>(
                         &format!("cannot become \"{namespace}.{name}\", which already exists"),
                     )
                 }
-                _ => Observation::Possible(object),
+                _ if object.as_ref().is_some_and(is_unchanged) => Observation::Possible(object),
+                _ => report_change(),
             }
         }
         Change::Drop { .. } if has_sent && renamed.is_none() => Observation::Applied,

@@ -61,8 +61,11 @@ pub enum Change {
         schema: Value,
         version: Value,
     },
+    /// Applies only if the object still has the values of `expected_fields`, which may be NULL.
     Drop {
         uuid: String,
+        #[serde(default)]
+        expected_fields: Value,
     },
     Rename {
         uuid: String,
@@ -108,6 +111,21 @@ impl WritePlan {
     pub(crate) fn is_extended(&self) -> bool {
         self.staged_files.is_some()
             || matches!(self.change, Change::UpdateTable { read_snapshot_id: Some(_), .. })
+            || matches!(self.change, Change::Drop { expected_fields: Value::Object(_), .. })
+    }
+
+    /// Returns whether an object with `metadata` has the values of the change's `expected_fields`.
+    pub fn has_expected_fields(&self, metadata: &Value) -> bool {
+        let (Change::UpdateTable { expected_fields, .. } | Change::Drop { expected_fields, .. }) =
+            &self.change
+        else {
+            return true;
+        };
+        expected_fields
+            .as_object()
+            .into_iter()
+            .flatten()
+            .all(|(key, value)| metadata[key] == *value)
     }
 
     pub fn format_name(&self) -> String {

@@ -8,11 +8,12 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{Either, select};
 use shoal_core::{Error, ErrorKind, QueryId, Result};
 use shoal_ledger::{Ledger, Lookup, QueryHeader, StoreTime, report_copied_write};
 
-use crate::authority::{Authority, find_authority};
+use crate::authority::{Authority, find_authority, mark_failure};
 use crate::observation::{Observation, RequestState, find_request_state, observe_catalog};
 use crate::steps::{History, SentRequest, Step, decode_files, encode_files};
 use crate::unused_files::prepare_cleanup;
@@ -57,6 +58,8 @@ struct Commit<'a, E: CommitEnvironment> {
     settled_request_count: usize,
     /// Set in a task, which another node repeats after an error. It is the number of steps at its start.
     inherited_step_count: Option<usize>,
+    /// Whether the catalog has confirmed a request of this node.
+    has_confirmation: bool,
 }
 
 impl<E: CommitEnvironment> Commit<'_, E> {
@@ -80,7 +83,9 @@ impl<E: CommitEnvironment> Commit<'_, E> {
     /// Returns `false` if the next try should wait. An error is the ledger's, or leaves the commit to another node.
     async fn advance_commit(&mut self) -> Result<bool> {
         let (environment, ledger) = (self.environment, self.history.ledger);
+        // A write with an idempotency key needs its snapshot, which records the key.
         if self.files.is_empty()
+            && self.header.write.as_ref().is_none_or(|it| it.binding.is_none())
             && matches!(self.plan.change, Change::UpdateTable { keeps_rows: true, .. })
         {
             return self.history.append_step(Step::Ended(Ok(()))).await;
@@ -196,6 +201,7 @@ impl<E: CommitEnvironment> Commit<'_, E> {
             let send = async { Ok(environment.send_request(&self.plan, &prepared).await) };
             apply_expiry(ledger, self.header, send).await.unwrap_or_else(Reply::Uncertain)
         };
+        self.has_confirmation = matches!(reply, Reply::Applied);
         let step = match reply {
             Reply::Applied => Step::Ended(Ok(())),
             Reply::NotSent(error) => {
@@ -312,8 +318,8 @@ pub async fn end_write<E: CommitEnvironment>(
 }
 
 /// Deletes the files that the attempts of a write have left, and that its table does not have.
-pub async fn delete_unused_files(
-    environment: &impl CommitEnvironment,
+pub async fn delete_unused_files<E: CommitEnvironment>(
+    environment: &E,
     header: &QueryHeader,
 ) -> Result<()> {
     if let Some(marker) = &header.write
@@ -322,7 +328,7 @@ pub async fn delete_unused_files(
         let (ledger, query_id) = (environment.get_ledger(), header.query_id);
         let mut history = History { ledger, query_id, steps: Vec::new() };
         history.read_steps().await?;
-        if let Some(cleanup) = prepare_cleanup(environment, marker, &history, true).await? {
+        if let Some(cleanup) = prepare_cleanup::<E>(marker, &history, true)? {
             cleanup.delete_files(environment).await?;
         }
     }
@@ -392,22 +398,28 @@ async fn finish_write<E: CommitEnvironment>(
 ) -> Result<Option<Result<CommittedWrite<E::File>>>> {
     let ledger = environment.get_ledger();
     let clean_up = async |history: &History<'_>| {
-        if let Some(marker) = header.write.as_ref().filter(|_| authority == Authority::Write) {
-            let run = async {
-                if let Some(cleanup) = prepare_cleanup(environment, marker, history, false).await? {
-                    environment.run_cleanup(cleanup).await;
-                }
-                Ok(())
-            };
+        let Some(marker) = &header.write else { return Ok(()) };
+        if history.has_failed() && authority != Authority::Unverified {
+            let is_marked = authority == Authority::Write
+                && apply_expiry(ledger, header, mark_failure(environment, marker)).await.is_ok();
+            if !is_marked && marker.directory_url.is_some() && marker.generation.is_some() {
+                ledger.end_write_generation().await?;
+            }
+        }
+        if authority == Authority::Write
+            && let Ok(Some(cleanup)) = prepare_cleanup::<E>(marker, history, false)
+        {
+            let run = environment.run_cleanup(cleanup).map(Ok);
             _ = apply_expiry(ledger, header, run).await;
         }
+        Result::<_>::Ok(())
     };
     let mut history = History { ledger, query_id: header.query_id, steps: Vec::new() };
     let is_task = matches!(first_step, Step::Committing { .. });
     history.append_step(first_step).await?;
     let inherited_step_count = is_task.then_some(history.steps.len());
     let Step::Committing { plan, files, started_at } = &history.steps[0] else {
-        clean_up(&history).await;
+        clean_up(&history).await?;
         return Ok((authority == Authority::Unverified).then(|| Err(report_copied_write(header))));
     };
     let (plan, files, started_at) = (WritePlan::clone(plan), decode_files(files)?, *started_at);
@@ -425,9 +437,16 @@ async fn finish_write<E: CommitEnvironment>(
         refused_request: None,
         settled_request_count: 0,
         inherited_step_count,
+        has_confirmation: false,
     };
     let outcome = commit.run_to_end().await?;
-    clean_up(&commit.history).await;
+    // A request without a reply may be that of a lost node.
+    let requests = commit.history.list_sent_requests();
+    let unanswered_count = requests.iter().filter(|it| it.refusal.is_none()).count();
+    if authority == Authority::Write && unanswered_count > usize::from(commit.has_confirmation) {
+        _ = apply_expiry(ledger, header, environment.release_locks(&commit.plan)).await;
+    }
+    clean_up(&commit.history).await?;
     let Commit { plan: WritePlan { command, change, staged_files, .. }, files, .. } = commit;
     let staged_row_count = staged_files.map_or(0, |it| it.affected_row_count);
     Ok(Some(match (outcome, change) {

@@ -87,6 +87,15 @@ impl History<'_> {
         self.steps.iter().enumerate().filter_map(describe_request).collect()
     }
 
+    /// Returns whether the write is known never to commit.
+    pub(crate) fn has_failed(&self) -> bool {
+        match self.steps.last() {
+            Some(Step::Aborted(_)) => true,
+            Some(Step::Ended(Err(error))) => error.kind != ErrorKind::UnknownOutcome,
+            _ => false,
+        }
+    }
+
     pub(crate) fn get_outcome(&self) -> Option<Result<()>> {
         match self.steps.last()? {
             Step::Ended(outcome) => Some(outcome.clone()),

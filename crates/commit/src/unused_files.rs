@@ -22,12 +22,12 @@ pub struct Cleanup {
     /// The names of the committed files that the first step has, and the number of the others.
     committed_names: BTreeSet<String>,
     staged_file_count: usize,
+    has_sent_request: bool,
     has_expired: bool,
 }
 
-/// Leaves the trace of a failure. Returns `None` if all files must stay.
-pub(crate) async fn prepare_cleanup<E: CommitEnvironment>(
-    environment: &E,
+/// Returns `None` if all files must stay.
+pub(crate) fn prepare_cleanup<E: CommitEnvironment>(
     marker: &WriteMarker,
     history: &History<'_>,
     has_expired: bool,
@@ -60,9 +60,6 @@ pub(crate) async fn prepare_cleanup<E: CommitEnvironment>(
             }
             _ => return Ok(None),
         };
-    if !has_expired && history.get_outcome() != Some(Ok(())) {
-        _ = environment.write_failure_marker(&table, &directory_url).await;
-    }
     let names = committed_files.iter().map(|it| get_file_name(E::get_file_url(it)).to_owned());
     Ok(Some(Cleanup {
         query_id: *query_id,
@@ -72,6 +69,7 @@ pub(crate) async fn prepare_cleanup<E: CommitEnvironment>(
         last_step_index: steps.len() - 1,
         committed_names: names.collect(),
         staged_file_count,
+        has_sent_request: !history.list_sent_requests().is_empty(),
         has_expired,
     }))
 }
@@ -92,7 +90,7 @@ impl Cleanup {
             if !ledger.is_write_step_original(*query_id, *last_step_index).await? {
                 return Ok(());
             }
-            let Some(used_urls) = list_used_files(environment, table, *plan_id).await? else {
+            let Some(used_urls) = list_used_files(environment, &self).await? else {
                 return Ok(());
             };
             let used_names = BTreeSet::from_iter(used_urls.iter().map(|it| get_file_name(it)));
@@ -107,13 +105,13 @@ fn get_file_name(url: &str) -> &str {
     url.rsplit_once('/').map_or(url, |it| it.1)
 }
 
-/// Reads `table`, and returns the files that the snapshot `snapshot_id` has added to it, or `None` if
+/// Reads the table, and returns the files that the write's snapshot has added to it, or `None` if
 /// it does not show them.
 async fn list_used_files<E: CommitEnvironment>(
     environment: &E,
-    table: &WrittenTable,
-    snapshot_id: u64,
+    cleanup: &Cleanup,
 ) -> Result<Option<BTreeSet<String>>> {
+    let (table, snapshot_id) = (&cleanup.table, cleanup.plan_id);
     let WrittenTable { namespace, name, uuid, .. } = table;
     let mut object = environment.load_object(namespace, name).await?;
     object.take_if(|it| E::describe_object(it).0 != uuid);
@@ -123,8 +121,10 @@ async fn list_used_files<E: CommitEnvironment>(
     {
         object = environment.find_object(namespace, uuid).await?;
     }
-    // A dropped table can be registered again.
-    let Some(object) = object else { return Ok(table.is_new.then(BTreeSet::new)) };
+    // A table that is not found may be unreadable, or in another catalog, or be registered again.
+    let Some(object) = object else {
+        return Ok((table.is_new && !cleanup.has_sent_request).then(BTreeSet::new));
+    };
     if has_snapshot::<E>(&object, snapshot_id) {
         return environment.list_added_files(table, &object, snapshot_id).await.map(Some);
     }

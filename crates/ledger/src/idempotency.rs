@@ -5,6 +5,9 @@
 //! ID: the nodes that submit it then compete for the accept record. A binding that has no query for
 //! half of its retention is replaced, so a write claims the next generation before it commits.
 //!
+//! A write that is refused before its accept takes the next generation too. The submissions that have
+//! already read the key then fail, and a later one uses the key as if it were new.
+//!
 //! In format 1 the ID is the hash of the key. Such a query is found until it expires.
 
 use std::time::Duration;
@@ -12,11 +15,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::try_join;
 use serde::{Deserialize, Serialize};
-use shoal_core::{ErrorKind, QueryId, Result};
+use shoal_core::{Error, ErrorKind, QueryId, Result};
 
 use crate::codec::{decode_record, encode_record};
 use crate::queries::count_write;
-use crate::{Ledger, Lookup, QueryHeader, StoreTime, keys, parse_log_days};
+use crate::{Ledger, Lookup, MIN_RETENTION, Period, QueryHeader, StoreTime, keys, parse_log_days};
 
 /// A binding outlasts its retention by this, so that a key in regular use never repeats a name.
 pub(crate) const BINDING_MARGIN: Duration = Duration::from_secs(15 * 60);
@@ -24,6 +27,12 @@ pub(crate) const BINDING_MARGIN: Duration = Duration::from_secs(15 * 60);
 /// Generations restart at 0 once all bindings of a key are deleted, so a delayed deletion can hit
 /// a later binding. From this number on they are derived from a time, and never repeat.
 const MIN_UNIQUE_GENERATION: u64 = 1 << 32;
+
+/// A refusal replaces a binding that has had no query for this long.
+const ACCEPT_WAIT: Duration = Duration::from_secs(60);
+
+/// Only repeated refusals give a key more bindings, and a lookup reads the latest.
+const MAX_READ_BINDING_COUNT: usize = 32;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Binding {
@@ -33,6 +42,9 @@ struct Binding {
     /// Unix time by the wall clock of the writer.
     #[serde(default)]
     bound_at_micros: u64,
+    /// Whether it records a refusal, so that no submission may use `query_id`.
+    #[serde(default)]
+    is_refusal: bool,
 }
 
 /// Names one binding of an idempotency key.
@@ -62,11 +74,13 @@ impl Ledger {
     /// Returns the key's binding of the highest generation, and the key's query.
     async fn look_up_bindings(&self, hash: QueryId) -> Result<(Option<(u64, Binding)>, Lookup)> {
         let entries = self.store.list(&keys::format_binding_directory(hash)).await?;
-        let reads = entries.iter().filter_map(|entry| {
-            let generation: u64 = keys::get_file_name(&entry.key).parse().ok()?;
-            Some(
-                async move { (generation, entry.modified_at, self.read_binding(&entry.key).await) },
-            )
+        let mut entries = Vec::from_iter(entries.iter().filter_map(|entry| {
+            Some((keys::get_file_name(&entry.key).parse::<u64>().ok()?, entry))
+        }));
+        entries.sort_unstable_by_key(|it| it.0);
+        entries.drain(..entries.len().saturating_sub(MAX_READ_BINDING_COUNT));
+        let reads = entries.into_iter().map(|(generation, entry)| async move {
+            (generation, entry.modified_at, self.read_binding(&entry.key).await)
         });
         let (mut bindings, mut corrupt_bindings) = (Vec::new(), Vec::new());
         for (generation, modified_at, binding) in join_all(reads).await {
@@ -121,11 +135,7 @@ impl Ledger {
     ) -> Result<Lookup> {
         loop {
             if let Some((_, binding)) = key.latest_binding {
-                // No query with this ID can have expired yet, so the ID is not used a second time.
-                // Both clocks must agree, so that a step of one gives the key no second ID.
-                let wall_start = Duration::from_micros(binding.bound_at_micros);
-                let wall_age = self.store.get_wall_time().saturating_sub(wall_start);
-                if self.measure_elapsed(binding.bound_at).min(wall_age) < binding.retention / 2 {
+                if self.is_binding_open(&binding) {
                     header.query_id = binding.query_id;
                     header.accepted_at = header.accepted_at.max(binding.bound_at);
                     header.retention = Some(binding.retention);
@@ -145,6 +155,7 @@ impl Ledger {
                 bound_at_micros: header.priority.accepted_at_micros,
                 bound_at: self.get_store_time(),
                 retention: header.retention.unwrap_or_default(),
+                is_refusal: false,
             };
             count_write("binding");
             let object_key = keys::format_binding(key.hash, generation);
@@ -159,8 +170,54 @@ impl Ledger {
                 header.accepted_at = header.accepted_at.max(self.get_store_time() - planning_time);
                 return Ok(Lookup::Unknown);
             };
-            key.latest_binding = Some((generation, decode_record(&object_key, &other)?.0));
+            let other: Binding = decode_record(&object_key, &other)?.0;
+            if other.is_refusal {
+                let message = "another request with this idempotency_key was refused meanwhile, \
+                               so this one has not run: repeat it";
+                return Err(Error::new(ErrorKind::WriteConflict, message));
+            }
+            key.latest_binding = Some((generation, other));
         }
+    }
+
+    /// Returns whether no query with the ID of `binding` can have expired yet, so that the ID is not used a
+    /// second time. Both clocks must agree, so that a step of one gives the key no second ID.
+    fn is_binding_open(&self, binding: &Binding) -> bool {
+        let wall_start = Duration::from_micros(binding.bound_at_micros);
+        let wall_age = self.store.get_wall_time().saturating_sub(wall_start);
+        !binding.is_refusal
+            && self.measure_elapsed(binding.bound_at).min(wall_age) < binding.retention / 2
+    }
+
+    /// Records that the write `query_id` with the key `hash` was refused before its accept, unless the key
+    /// has a query. Returns `None` if another submission has just bound the key, and may still be accepted.
+    pub async fn refuse_key(&self, hash: QueryId, query_id: QueryId) -> Result<Option<Lookup>> {
+        let (key, lookup) = self.look_up_key(hash).await?;
+        if !matches!(lookup, Lookup::Unknown) {
+            return Ok(Some(lookup));
+        } else if key.latest_binding.is_some_and(|(_, it)| {
+            !it.is_refusal && self.measure_elapsed(it.bound_at) < ACCEPT_WAIT
+        }) {
+            return Ok(None);
+        }
+        let refusal = Binding {
+            query_id,
+            bound_at: self.get_store_time(),
+            retention: Period::from_id(query_id).map_or(MIN_RETENTION, Period::get_retention),
+            bound_at_micros: self.get_wall_time().0,
+            is_refusal: true,
+        };
+        count_write("binding");
+        let object_key = keys::format_binding(hash, key.latest_binding.map_or(0, |it| it.0 + 1));
+        let Some(other) = self.store.create(&object_key, encode_record(&refusal, &[])).await?
+        else {
+            return Ok(Some(Lookup::Unknown));
+        };
+        let other: Binding = decode_record(&object_key, &other)?.0;
+        Ok(match self.look_up(other.query_id).await? {
+            Lookup::Unknown if !other.is_refusal => None,
+            lookup => Some(lookup),
+        })
     }
 
     /// Returns whether another submission has replaced the binding of [`Self::bind_key`], because it

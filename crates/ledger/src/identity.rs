@@ -2,10 +2,14 @@
 //!
 //! A copy has the same content, but not the steps that were stored after it was made. So a write's
 //! header records what a copy cannot preserve: the location and the stored version of the cluster record.
+//!
+//! A rollback may keep that record, and the lake then shows the later outcome. A failure that it does not
+//! show ends the *write generation* instead, an object whose stored version the header has too.
 
 use serde::{Deserialize, Serialize};
 use shoal_core::{Error, ErrorKind, NodeId, Result};
 
+use crate::codec::encode_record;
 use crate::{Ledger, QueryHeader, keys};
 
 /// Identifies one stored instance of an object.
@@ -32,6 +36,26 @@ impl Ledger {
             let message = format!("{} does not exist", self.store.get_url(keys::CLUSTER));
             Error::new(ErrorKind::Unavailable, message)
         })
+    }
+
+    /// Returns the value for [`crate::WriteMarker::generation`], and starts a generation if there is none.
+    pub async fn open_write_generation(&self) -> Result<Option<String>> {
+        if let Some(generation) = self.read_write_generation().await? {
+            return Ok(Some(generation));
+        }
+        let record = encode_record(&(self.node_id.0, self.get_store_time()), &[]);
+        self.store.create(keys::WRITE_GENERATION, record).await?;
+        self.read_write_generation().await
+    }
+
+    /// Returns the current write generation. An object that was restored is another one.
+    pub async fn read_write_generation(&self) -> Result<Option<String>> {
+        Ok(self.store.get_identity(keys::WRITE_GENERATION).await?.map(|it| it.version))
+    }
+
+    /// Keeps the writes that are running now from committing after a stop of all nodes.
+    pub async fn end_write_generation(&self) -> Result<()> {
+        self.store.delete(&[keys::WRITE_GENERATION.to_owned()]).await
     }
 
     /// Returns whether this ledger is known to be the one that accepted the write of `header`.

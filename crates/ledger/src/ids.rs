@@ -2,7 +2,8 @@
 //!
 //! From the highest bit: random bits (32), the start minute (26), the retention (12), the query
 //! log's days (15), the format (4), the size (4) of a shared manifest, the index (4) in it, and more
-//! random bits (31). Both ends are random, because key prefixes and hashes use them.
+//! random bits (31). Both ends are random, because key prefixes and hashes use them. A write shares no
+//! manifest, and has the size 0 and the index 1.
 
 use std::fmt;
 use std::time::Duration;
@@ -101,6 +102,17 @@ pub fn create_query_id(
         Some(_) => create_query_id(random_bits.wrapping_add(1), started_at, retention, log_days),
         None => query_id,
     }
+}
+
+/// Derives from a new ID that of a write to a catalog.
+pub fn create_write_id(new_id: QueryId) -> QueryId {
+    let mut candidates = (0..).map(|bits: u128| QueryId(new_id.0 ^ bits | 1 << SHARED_INDEX_SHIFT));
+    candidates.find(|&it| is_write_id(it)).expect("the candidates never end")
+}
+
+/// Returns whether `query_id` comes from [`create_write_id`]. A write of an earlier build has another.
+pub fn is_write_id(query_id: QueryId) -> bool {
+    extract_bits(query_id, SHARED_INDEX_SHIFT, 8) == 1 && Period::from_id(query_id).is_some()
 }
 
 /// Returns the `log_days` of an ID that has a [`Period`].

@@ -12,6 +12,10 @@ use crate::{ListEntry, Period, StoreTime};
 pub const CLUSTER: &str = "cluster";
 /// Holds space for the manifest of a query that has filled the store.
 pub(crate) const RESERVED_SPACE: &str = "shoal-reserved-space";
+/// Deleted by each failure of a write that leaves no trace in the lake, and created by the next write.
+pub(crate) const WRITE_GENERATION: &str = "shoal-write-generation";
+/// The wall time at which the machine of the latest node to start had booted.
+pub(crate) const BOOT_TIME: &str = "shoal-boot-time";
 /// One empty object for each running node, named after it.
 pub(crate) const MEMBERS: &str = "members";
 /// The accept record of each query that has no manifest yet.

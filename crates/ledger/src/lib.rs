@@ -55,7 +55,10 @@ pub use codec::EXTENDED_PLAN_FEATURE;
 pub use collection::ManifestLog;
 pub use idempotency::IdempotencyKey;
 pub use identity::{ObjectIdentity, report_copied_write};
-pub use ids::{MAX_SHARED_MANIFESTS, Period, create_query_id, create_shared_ids, parse_log_days};
+pub use ids::{
+    MAX_SHARED_MANIFESTS, Period, create_query_id, create_shared_ids, create_write_id, is_write_id,
+    parse_log_days,
+};
 pub use keys::CLUSTER as CLUSTER_KEY;
 pub use leases::HeldFiles;
 pub use members::{MAX_CLOCK_SKEW, REGISTRATION_INTERVAL};

@@ -81,6 +81,10 @@ impl HedgedStore {
         self.store.get_wall_time()
     }
 
+    pub(crate) fn get_machine_uptime(&self) -> Option<(String, Duration)> {
+        self.store.get_machine_uptime()
+    }
+
     pub(crate) fn is_full(&self) -> bool {
         self.store.is_full()
     }

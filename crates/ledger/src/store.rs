@@ -86,6 +86,12 @@ pub trait RecordStore: Send + Sync {
     /// Returns the time since the Unix epoch by this machine's wall clock, which may be wrong.
     fn get_wall_time(&self) -> Duration;
 
+    /// Returns the ID of this machine's boot and the time since then, suspends included, if the store has
+    /// this machine's clock.
+    fn get_machine_uptime(&self) -> Option<(String, Duration)> {
+        None
+    }
+
     /// Completes after `duration`.
     async fn sleep(&self, duration: Duration);
 }

@@ -31,6 +31,8 @@ struct World {
     store_offset: Duration,
     /// How far the wall clocks are ahead.
     wall_offset: Duration,
+    /// The machine's boot, and the true time of that.
+    boot: Option<(u32, Duration)>,
     is_full: bool,
     is_full_until_deletion: bool,
     are_creates_stalled: bool,
@@ -135,6 +137,11 @@ impl RecordStore for TestStore {
 
     fn get_uptime(&self) -> Duration {
         self.world.lock().true_time - *self.suspended_time.lock() - 1000 * DAY
+    }
+
+    fn get_machine_uptime(&self) -> Option<(String, Duration)> {
+        let world = self.world.lock();
+        world.boot.map(|(id, booted_at)| (id.to_string(), world.true_time - booted_at))
     }
 
     fn get_wall_time(&self) -> Duration {

@@ -26,6 +26,9 @@ pub struct WriteMarker {
     /// [`Ledger::read_identity`] at the node that planned the write.
     #[serde(default)]
     pub ledger_identity: Option<ObjectIdentity>,
+    /// [`Ledger::open_write_generation`] at that node.
+    #[serde(default)]
+    pub generation: Option<String>,
     /// The table that the files in `directory_url` are for.
     #[serde(default)]
     pub table: Option<WrittenTable>,

@@ -90,6 +90,8 @@ pub struct History {
     pub(crate) spool_request: Notify,
     /// The unlogged records before this sequence number have a manifest or are in a spool.
     pub(crate) spooled_end: watch::Sender<u64>,
+    /// Asks for a spool on the local disk.
+    pub(crate) local_spool_request: Notify,
     state: Mutex<State>,
 }
 
@@ -158,6 +160,7 @@ impl History {
             rejections: RejectionLog::default(),
             spool_request: Notify::new(),
             spooled_end: watch::Sender::new(0),
+            local_spool_request: Notify::new(),
             state: Mutex::default(),
         }
     }

@@ -16,6 +16,7 @@ mod explain;
 mod fingerprint;
 mod history;
 mod latency;
+mod local_spools;
 mod log_files;
 mod log_manifests;
 mod log_recovery;

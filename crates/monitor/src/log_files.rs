@@ -176,7 +176,7 @@ impl LogFiles {
     }
 
     pub(crate) async fn write_spool(&self, rows: LogRows, retention_days: u32) -> Result<()> {
-        let name = format!("{:016x}-{retention_days}d", rand::random::<u64>());
+        let name = format_spool_name(retention_days);
         let path = self.directory.clone().join(SPOOL_DIRECTORY).join(name);
         self.put_object(&path, rows.encode().await?).await
     }
@@ -288,8 +288,12 @@ async fn decode_readable_ids(content: Bytes) -> HashSet<QueryId> {
     LogRows::decode_ids(content).await.unwrap_or_default()
 }
 
+pub(crate) fn format_spool_name(retention_days: u32) -> String {
+    format!("{:016x}-{retention_days}d", rand::random::<u64>())
+}
+
 /// Returns the retention in `<ID>-<days>d`.
-fn parse_retention(name: &str) -> Option<u32> {
+pub(crate) fn parse_retention(name: &str) -> Option<u32> {
     name.strip_suffix('d')?.split_once('-').filter(|(id, _)| is_id(id))?.1.parse().ok()
 }
 

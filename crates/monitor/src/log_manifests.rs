@@ -1,7 +1,9 @@
 //! Gives each manifest a row in the query log, with the help of no other node.
 
 use std::collections::{HashMap, HashSet};
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use chrono::{NaiveDate, Utc};
@@ -14,6 +16,7 @@ use parking_lot::Mutex;
 use shoal_core::{ErrorKind, QueryId, Result};
 use shoal_ledger::{ManifestLog, PAGE_SIZE};
 
+use crate::local_spools::LocalSpools;
 use crate::log_files::{LogFiles, Series, convert_store_time};
 use crate::log_recovery::READ_CONCURRENCY;
 use crate::log_rows::LogRows;
@@ -22,27 +25,32 @@ use crate::{History, LogLedger, QueryRecord};
 
 /// A full store keeps the manifests whose rows would exceed this.
 const MAX_BUFFERED_BYTES: usize = 16 << 20;
+/// A disk that hangs must not keep the store full.
+const LOCAL_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The part of the query log that a node has before it joins its cluster.
 pub struct ManifestLogger {
     pub(crate) files: LogFiles,
     pub(crate) ledger: Arc<dyn LogLedger>,
     history: Arc<History>,
+    pub(crate) local_spools: LocalSpools,
     /// The rows of manifests that were deleted from a full store. The oldest is first.
     buffered_records: Mutex<Vec<Arc<QueryRecord>>>,
 }
 
 impl ManifestLogger {
-    /// Creates the writer of the log in `directory`.
+    /// Creates the writer of the log in `directory`. Rows that the store refuses wait in `local_directory`.
     pub fn new(
         history: Arc<History>,
         (store, directory): (Arc<dyn ObjectStore>, Path),
         ledger: Arc<dyn LogLedger>,
+        local_directory: PathBuf,
     ) -> Self {
         Self {
             files: LogFiles::new(store, directory),
             ledger,
             history,
+            local_spools: LocalSpools(local_directory),
             buffered_records: Mutex::default(),
         }
     }
@@ -125,15 +133,22 @@ impl ManifestLog for ManifestLogger {
             self.buffered_records.lock().iter().map(|it| it.measure_bytes()).sum();
         let reads = stream::iter(query_ids).map(async |id| (id, self.read_record(id).await));
         let (mut reads, mut unbuffered_ids) = (reads.buffered(READ_CONCURRENCY), Vec::new());
+        let mut records = Vec::new();
         while let Some((query_id, read)) = reads.next().await {
             match read {
                 Ok(None) => {}
                 Ok(Some(record)) if size_bytes < MAX_BUFFERED_BYTES => {
                     size_bytes += record.measure_bytes();
-                    self.buffered_records.lock().push(record);
+                    records.push(record);
                 }
                 _ => unbuffered_ids.push(query_id),
             }
+        }
+        self.buffered_records.lock().extend(records.iter().cloned());
+        let write =
+            tokio::time::timeout(LOCAL_WRITE_TIMEOUT, self.local_spools.write_records(records));
+        if let Ok(Err(error)) = write.await {
+            tracing::warn!(%error, "the query log's rows of deleted manifests are only in memory");
         }
         unbuffered_ids
     }

@@ -25,6 +25,8 @@ pub(crate) const MAX_SKIPPED_INTERVALS: u32 = 2;
 /// Expired days are deleted once in this many intervals.
 const INTERVALS_PER_DELETION: u64 = 120;
 const EARLY_WRITE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// Limits the number of local files in an outage.
+const MIN_LOCAL_SPOOL_INTERVAL: Duration = Duration::from_millis(200);
 const LAST_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 /// After this time, records are written to a spool instead.
 pub(crate) const APPEND_TIMEOUT: Duration = Duration::from_secs(20);
@@ -86,6 +88,8 @@ impl QueryLog {
             self.run_intervals(),
             self.run_early_writes(),
             self.run_spooling(),
+            self.run_local_spooling(),
+            self.run_local_uploads(),
             self.run_buffered_writes(),
             self.run_recovery()
         );
@@ -152,6 +156,35 @@ impl QueryLog {
                 Ok(_) => _ = history.spooled_end.send_replace(end_sequence),
                 Err(error) => tracing::debug!(%error, "cannot write a spool of the query log"),
             }
+        }
+    }
+
+    /// Writes the new records that have no manifest and no spool to the local disk, on request.
+    async fn run_local_spooling(&self) {
+        let (history, mut written_end) = (&self.monitor.history, 0);
+        loop {
+            history.local_spool_request.notified().await;
+            let start = (*history.spooled_end.borrow()).max(written_end);
+            let (mut records, end_sequence) = history.list_unlogged(start);
+            records.retain(|record| !record.state.is_accepted());
+            match self.manifests.local_spools.write_records(records).await {
+                Ok(()) => written_end = end_sequence,
+                Err(error) => {
+                    tracing::debug!(%error, "cannot write a local spool of the query log")
+                }
+            }
+            sleep(MIN_LOCAL_SPOOL_INTERVAL).await;
+        }
+    }
+
+    async fn run_local_uploads(&self) {
+        loop {
+            if let Err(error) =
+                self.manifests.local_spools.upload_spools(&self.manifests.files).await
+            {
+                tracing::warn!(%error, "cannot move the query log's local spools to the store");
+            }
+            sleep(WRITE_INTERVAL).await;
         }
     }
 

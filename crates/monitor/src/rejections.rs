@@ -15,6 +15,8 @@ use crate::{Monitor, StatementTrace};
 
 /// The longest that an error waits for a second copy of its record.
 const COPY_TIMEOUT: Duration = Duration::from_secs(1);
+/// If neither a peer nor the store has the record after this time, it is written to the local disk.
+const LOCAL_SPOOL_DELAY: Duration = Duration::from_millis(400);
 /// If no peer has the record after this time, it is also written to the store.
 const SPOOL_DELAY: Duration = Duration::from_millis(10);
 /// The same for a refusal, so that an overload, which delays peers, causes few writes.
@@ -72,10 +74,15 @@ impl Monitor {
             self.history.spool_request.notify_one();
             _ = self.history.spooled_end.subscribe().wait_for(|&end| end >= end_sequence).await;
         };
+        let write_local_spool = async {
+            sleep(LOCAL_SPOOL_DELAY).await;
+            self.history.local_spool_request.notify_one();
+            sleep(COPY_TIMEOUT - LOCAL_SPOOL_DELAY).await;
+        };
         tokio::select! {
             true = copies.any(|reply| std::future::ready(reply.is_some())) => {}
             () = write_spool => {}
-            () = sleep(COPY_TIMEOUT) => {}
+            () = write_local_spool => {}
         }
     }
 }

@@ -212,7 +212,8 @@ impl TestCluster {
     fn create_log_in(&self, node_index: usize, store: Arc<dyn ObjectStore>) -> Arc<QueryLog> {
         let monitor = Arc::clone(&self.monitors[node_index]);
         let (history, directory) = (monitor.history.clone(), (store, Path::from("log")));
-        let manifests = ManifestLogger::new(history, directory, self.ledger.clone());
+        let manifests =
+            ManifestLogger::new(history, directory, self.ledger.clone(), "/dev/null/spools".into());
         Arc::new(QueryLog::new(monitor, Arc::new(manifests)))
     }
 

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant, SystemTime};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
+use nix::time::{ClockId, clock_gettime};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
@@ -188,6 +189,9 @@ impl RecordStore for LedgerStore {
             // No copy preserves `ctime`, and a restore may reuse the inode.
             let read = tokio::fs::metadata(path);
             let file = self.send_with_permit(&self.mount_check_permits, read).await?;
+            if file.as_ref().is_err_and(|it| it.kind() == std::io::ErrorKind::NotFound) {
+                return Ok(None);
+            }
             let file =
                 file.map_err(|it| Error::new(ErrorKind::Unavailable, format!("{url}: {it}")))?;
             let version = format!("{} {}.{}", file.ino(), file.ctime(), file.ctime_nsec());
@@ -330,6 +334,13 @@ impl RecordStore for LedgerStore {
 
     fn get_wall_time(&self) -> Duration {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn get_machine_uptime(&self) -> Option<(String, Duration)> {
+        self.storage.find_local_path(&self.get_url(""))?;
+        let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+        let uptime = clock_gettime(ClockId::CLOCK_BOOTTIME).ok()?;
+        Some((boot_id.trim().to_owned(), uptime.into()))
     }
 
     async fn sleep(&self, duration: Duration) {

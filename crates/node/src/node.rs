@@ -209,8 +209,14 @@ impl Node {
             options.query_log_days,
             move || clock.get_store_time(),
         ));
-        let manifest_log =
-            Arc::new(ManifestLogger::new(history.clone(), query_log_directory, ledger.clone()));
+        let spool_directory =
+            options.get_spill_directory().join(format!("shoal-query-log-{cluster_id:016x}"));
+        let manifest_log = Arc::new(ManifestLogger::new(
+            history.clone(),
+            query_log_directory,
+            ledger.clone(),
+            spool_directory,
+        ));
         let has_joined =
             join_or_collect(&ledger, &cluster, &seeds, &*manifest_log, result_retention).await?;
         let plan_memory = Arc::new(PlanMemory::new(options.memory_limit_bytes));

@@ -39,7 +39,7 @@ pub struct TokenKeys {
 pub trait PollingService: Send + Sync {
     /// Returns an ID for [`QueryRequest::query_id`](crate::QueryRequest::query_id), and for how
     /// long the ledger is certain to remember a query that is accepted under it.
-    fn allocate_query_id(&self) -> (QueryId, Duration);
+    fn allocate_query_id(&self, is_write: bool) -> (QueryId, Duration);
 
     /// Returns the ID of this node.
     fn get_node_id(&self) -> NodeId;

@@ -1,7 +1,7 @@
 //! Gives the commit protocol its catalog, and the content of each request to that.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -26,6 +26,8 @@ const MAX_CONCURRENT_DELETIONS: usize = 16;
 const MAX_AWAITED_DELETION_COUNT: usize = 64;
 /// A write's outcome waits this long for its cleanup, which then continues in the background.
 const CLEANUP_WAIT: Duration = Duration::from_secs(2);
+const FIRST_CREATION_RETRY_DELAY: Duration = Duration::from_millis(100);
+const CREATION_RETRY_PERIOD: Duration = Duration::from_secs(5);
 
 /// A request that is about to be sent.
 pub struct PreparedChange {
@@ -72,13 +74,13 @@ impl CommitEnvironment for Writer {
 
     async fn check_finality(
         &self,
-        namespace: &str,
+        plan: &WritePlan,
         object: &StoredObject,
         can_write: bool,
     ) -> Result<()> {
         let Some(url) = object.pending_urls.first() else { return Ok(()) };
         if can_write {
-            self.committer.abort_pending_commits(namespace, object).await?;
+            self.committer.abort_pending_commits(&plan.namespace, &plan.name, object).await?;
         }
         let message =
             format!("another writer may still rename {url} to the table's current version");
@@ -113,7 +115,11 @@ impl CommitEnvironment for Writer {
 
     async fn announce_commit(&self, plan: &WritePlan, table: Option<&StoredObject>) -> Result<()> {
         let metadata = table.map_or(&Value::Null, |it| &*it.metadata);
-        self.committer.announce_commit(&plan.namespace, &plan.name, plan.id, metadata).await
+        self.committer.announce_commit(&plan.namespace, &plan.name, metadata).await
+    }
+
+    async fn release_locks(&self, plan: &WritePlan) -> Result<()> {
+        self.committer.release_locks(&plan.namespace, &plan.name, plan.id).await
     }
 
     async fn prepare_request(
@@ -142,10 +148,11 @@ impl CommitEnvironment for Writer {
         let urls = Vec::from_iter(files.iter().map(|it| &*it.url).chain(staged_urls));
         self.check_local_files(urls.into_iter()).await?;
         self.check_planned_spec(plan, layout, metadata)?;
+        let has_files = !files.is_empty();
         let (delete_files, files): (Vec<_>, Vec<_>) =
             files.iter().cloned().partition(|it| it.deleted_url.is_some());
         let table = (metadata, base.as_ref().map_or(&[][..], StoredObject::list_snapshots));
-        if let Some(changes) = &layout.row_changes {
+        if let Some(changes) = layout.row_changes.as_ref().filter(|_| has_files) {
             check_history(plan, table, changes.read_snapshot_id)?;
         }
         if let Change::UpdateTable { read_snapshot_id: Some(id), .. } = plan.change {
@@ -177,7 +184,7 @@ impl CommitEnvironment for Writer {
         let updates = prepared.updates.clone();
         let change = match (&plan.change, prepared.base.as_ref()) {
             (Change::CreateTable { staged, .. }, _) => {
-                CatalogChange::CreateTable { staged, updates }
+                return convert_reply(self.send_creation(plan, staged, &updates).await);
             }
             (Change::UpdateTable { .. }, Some(base)) => {
                 CatalogChange::UpdateTable { base, updates }
@@ -190,7 +197,7 @@ impl CommitEnvironment for Writer {
             {
                 return convert_reply(self.send_guarded_drop(plan, base).await);
             }
-            (Change::Drop { .. }, Some(base)) => CatalogChange::Drop { base },
+            (Change::Drop { .. }, Some(base)) => CatalogChange::Drop { base, may_purge: false },
             (Change::Rename { namespace, name, .. }, Some(base)) => {
                 return convert_reply(self.send_rename(plan, base, (namespace, name)).await);
             }
@@ -204,7 +211,7 @@ impl CommitEnvironment for Writer {
     async fn settle_request(&self, plan: &WritePlan) -> Result<Option<Result<()>>> {
         let WritePlan { namespace, name, .. } = plan;
         match &plan.change {
-            Change::Drop { uuid } if self.committer.drops_unconditionally(namespace) => {
+            Change::Drop { uuid, .. } if self.committer.drops_unconditionally(namespace) => {
                 self.finish_guarded_drop(plan, uuid).await
             }
             Change::UpdateTable { .. }
@@ -314,6 +321,36 @@ impl CommitEnvironment for Writer {
             Ok(())
         });
         if is_awaited { task.await.map_err(report_encoding_error)? } else { Ok(()) }
+    }
+}
+
+impl Writer {
+    /// Repeats the conditional request after an early error, as a proxy may. A later repetition could
+    /// revive a table that was created and dropped meanwhile.
+    async fn send_creation(
+        &self,
+        plan: &WritePlan,
+        staged: &Value,
+        updates: &[Value],
+    ) -> CommitResult {
+        let (WritePlan { namespace, name, .. }, started_at) = (plan, Instant::now());
+        let send = || {
+            let change = CatalogChange::CreateTable { staged, updates: updates.to_vec() };
+            self.committer.apply_change(namespace, name, change)
+        };
+        let (reply, mut delay) = (send().await, FIRST_CREATION_RETRY_DELAY);
+        while matches!(reply, Err(CommitError::Uncertain(_)))
+            && started_at.elapsed() + delay < CREATION_RETRY_PERIOD
+            && matches!(self.committer.load_object(namespace, name).await, Ok(None))
+        {
+            tokio::time::sleep(delay).await;
+            delay *= 2;
+            // Another reply says nothing of the first request.
+            if send().await.is_ok() {
+                return Ok(());
+            }
+        }
+        reply
     }
 }
 

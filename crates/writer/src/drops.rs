@@ -2,15 +2,18 @@
 //!
 //! A drop first renames the object to a name that only its write uses. No other object can take that
 //! name, so the UUID that is read there is that of the object which is then dropped. Any other object
-//! gets its name back. Without renames, a drop of the wrong object can only be detected.
+//! gets its name back. Without renames, `unguarded_drops` detects a drop of the wrong object.
 
-use std::collections::BTreeSet;
+use std::time::Duration;
 
 use shoal_catalog::{CatalogChange, CommitError, CommitResult, StoredObject};
 use shoal_commit::WritePlan;
 use shoal_core::{Error, ErrorKind, Result};
 
 use crate::Writer;
+
+/// If the catalog still fails a drop after these delays, the object gets its name back.
+const DROP_RETRY_DELAYS_MS: [u64; 4] = [100, 400, 1000, 2500];
 
 fn format_private_name(plan: &WritePlan) -> String {
     format!("shoal_dropped_{:016x}", plan.id)
@@ -25,7 +28,8 @@ impl Writer {
     ) -> CommitResult {
         let WritePlan { namespace, name, .. } = plan;
         let private_name = format_private_name(plan);
-        let rename = CatalogChange::Rename { base, namespace, name: &private_name };
+        let rename =
+            CatalogChange::Rename { base, namespace, name: &private_name, write_id: plan.id };
         match self.committer.apply_change(namespace, name, rename).await {
             Ok(()) => {
                 let message =
@@ -46,7 +50,7 @@ impl Writer {
         }
     }
 
-    /// Drops the object under the private name of `plan` if it has `uuid`, and otherwise renames it back.
+    /// Drops the object under the private name of `plan` if it has `uuid` and the expected fields, and otherwise renames it back.
     /// Returns `None` if there is no such object.
     pub(crate) async fn finish_guarded_drop(
         &self,
@@ -55,27 +59,27 @@ impl Writer {
     ) -> Result<Option<Result<()>>> {
         let WritePlan { namespace, name, .. } = plan;
         let private_name = format_private_name(plan);
-        let Some(base) = &self.committer.load_object(namespace, &private_name).await? else {
-            return Ok(None);
-        };
-        let cause = if base.get_uuid() == uuid {
-            match self
-                .committer
-                .apply_change(namespace, &private_name, CatalogChange::Drop { base })
-                .await
-            {
-                Ok(()) => return Ok(Some(Ok(()))),
-                Err(CommitError::NotSent(error) | CommitError::Refused(error))
-                    if is_permanent(&error) =>
-                {
-                    error
-                }
-                Err(error) => return Err(error.into_error()),
+        let mut delays_ms = DROP_RETRY_DELAYS_MS.into_iter();
+        let (base, cause) = loop {
+            let Some(base) = self.committer.load_object(namespace, &private_name).await? else {
+                return Ok(None);
+            };
+            if base.get_uuid() != uuid || !plan.has_expected_fields(&base.metadata) {
+                break (base, report_replacement(plan));
             }
-        } else {
-            report_replacement(plan)
+            let change = CatalogChange::Drop { base: &base, may_purge: true };
+            let Err(error) = self.committer.apply_change(namespace, &private_name, change).await
+            else {
+                return Ok(Some(Ok(())));
+            };
+            // A late request names the private name, so it cannot drop an object that has left that.
+            let error = error.into_error();
+            match delays_ms.next().filter(|_| !is_permanent(&error)) {
+                Some(delay_ms) => tokio::time::sleep(Duration::from_millis(delay_ms)).await,
+                None => break (base, error),
+            }
         };
-        let rename = CatalogChange::Rename { base, namespace, name };
+        let rename = CatalogChange::Rename { base: &base, namespace, name, write_id: plan.id };
         match self.committer.apply_change(namespace, &private_name, rename).await {
             Ok(()) => Ok(Some(Err(cause))),
             Err(error) => {
@@ -88,30 +92,6 @@ impl Writer {
         }
     }
 
-    /// Afterwards, `base` under a new name of its namespace shows that another object was dropped.
-    async fn drop_by_name(&self, plan: &WritePlan, base: &StoredObject) -> CommitResult {
-        let WritePlan { namespace, name, .. } = plan;
-        // A user may be allowed to drop, and not to list.
-        let old_names = self.catalog.list_names(namespace).await.map(BTreeSet::from_iter);
-        let current = self.committer.load_object(namespace, name).await?;
-        if current.is_none_or(|it| it.get_uuid() != base.get_uuid()) {
-            return Err(report_replacement(plan).into());
-        }
-        self.committer.apply_change(namespace, name, CatalogChange::Drop { base }).await?;
-        let Ok(old_names) = old_names else { return Ok(()) };
-        let names = self.catalog.list_names(namespace).await.map_err(CommitError::Uncertain)?;
-        let new_names = names.into_iter().filter(|it| !old_names.contains(it));
-        let new_names = new_names.map(|it| (namespace.clone(), it)).collect();
-        match self
-            .search_names(new_names, base.get_uuid(), "")
-            .await
-            .map_err(CommitError::Uncertain)?
-        {
-            Some(_) => Err(report_wrong_object(plan, "dropped")),
-            None => Ok(()),
-        }
-    }
-
     /// Renames `base`, and checks that the catalog has not renamed another object instead.
     pub(crate) async fn send_rename(
         &self,
@@ -119,14 +99,14 @@ impl Writer {
         base: &StoredObject,
         (namespace, name): (&str, &str),
     ) -> CommitResult {
-        let rename = CatalogChange::Rename { base, namespace, name };
+        let rename = CatalogChange::Rename { base, namespace, name, write_id: plan.id };
         self.committer.apply_change(&plan.namespace, &plan.name, rename).await?;
         if self.committer.drops_unconditionally(namespace)
             && let Some(renamed) =
                 self.committer.load_object(namespace, name).await.map_err(CommitError::Uncertain)?
             && renamed.get_uuid() != base.get_uuid()
         {
-            return Err(report_wrong_object(plan, "renamed"));
+            return Err(report_wrong_object(plan, "renamed", "that one"));
         }
         Ok(())
     }
@@ -136,15 +116,16 @@ fn is_permanent(error: &Error) -> bool {
     !error.kind.is_transient() && error.kind != ErrorKind::WriteConflict
 }
 
-fn report_replacement(plan: &WritePlan) -> Error {
+pub(crate) fn report_replacement(plan: &WritePlan) -> Error {
     let message =
         format!("{} was dropped, replaced or altered during the statement", plan.format_name());
     Error::new(ErrorKind::WriteConflict, message)
 }
 
-fn report_wrong_object(plan: &WritePlan, action: &str) -> CommitError {
+/// `object` describes the one that has taken the name.
+pub(crate) fn report_wrong_object(plan: &WritePlan, action: &str, object: &str) -> CommitError {
     let message = format!(
-        "another object took the name {} during {}, and the catalog may have {action} that one, so check both. No file was deleted",
+        "another object took the name {} during {}, and the catalog may have {action} {object}, so check both. No file was deleted",
         plan.format_name(),
         plan.command
     );

@@ -8,7 +8,7 @@
 //! - [`shoal_commit`] commits the winning attempts' files exactly once. `staged_files` collects them.
 //!   `changes` gives it each request to the catalog, and `snapshots` and `manifests` the content.
 //!   `removed_files` lists what a replacement removes, and `containers` rewrites other engines' Avro files.
-//!   `drops` guards the catalogs that drop by name alone, and `object_search` finds a renamed object.
+//!   `drops` and `unguarded_drops` serve the catalogs that drop by name alone, and `object_search` finds a renamed object.
 //!   `mounts` and `partition_specs` check that readers will find its files and can bind its specs.
 //! - `temporary` has the tables whose rows are in the ledger instead.
 //! - `operators` connects them to the executor, and `schemas` converts types.
@@ -35,6 +35,7 @@ mod staged_files;
 mod staged_targets;
 mod statistics;
 mod temporary;
+mod unguarded_drops;
 mod view_versions;
 mod written_files;
 

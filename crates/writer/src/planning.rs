@@ -1,5 +1,6 @@
 //! Turns a statement into a [`WritePlan`], under its user's grants. Nothing becomes visible here.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{Fields, Schema, SchemaRef};
@@ -8,7 +9,7 @@ use serde_json::{Value, json};
 use shoal_catalog::{
     ObjectKind, StoredObject, find_equal_item, find_item, get_metadata_directory, is_valid_name,
 };
-use shoal_commit::{Change, FileLayout, KeyRecord, RowClause, WritePlan};
+use shoal_commit::{Change, FileLayout, KeyRecord, RowClause, WRITE_ID_KEY, WritePlan};
 use shoal_core::{
     Error, ErrorKind, Result, Snapshots, format_namespace, format_table_name, qualify_namespace,
     split_namespace,
@@ -20,8 +21,10 @@ use shoal_sql::{
     WriteAction,
 };
 use uuid::Uuid;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::columns::{describe_input_columns, find_columns, format_column_rules, map_columns};
+use crate::conflicts::report_conflict;
 use crate::data_files::RowShaper;
 use crate::partition_specs::list_partition_fields;
 use crate::schemas::{SchemaBuilder, parse_fields};
@@ -65,10 +68,12 @@ impl PreparedWrite {
     }
 
     /// Returns the plan that writes and commits `rows`, and its columns. `snapshots` are those of `rows`.
+    /// `current_reads` has the UUID's hash of each table whose current rows those are, and any key in `snapshots`.
     pub fn create_plan(
         &self,
         rows: PlanRef,
         snapshots: &Snapshots,
+        current_reads: &BTreeSet<(u64, Option<String>)>,
     ) -> Result<(PlanRef, SchemaRef)> {
         let mut plan = self.plan.clone();
         if let Some(layout) = &mut plan.layout {
@@ -81,9 +86,20 @@ impl PreparedWrite {
                     .and_then(|it| it.parse().ok());
             }
         }
-        if let Change::UpdateTable { keeps_rows: false, read_snapshot_id, .. } = &mut plan.change {
-            let id = snapshots.get(&format_table_name(&plan.namespace, &plan.name));
-            *read_snapshot_id = id.map(|it| it.parse().unwrap_or(-1));
+        if let Change::UpdateTable { keeps_rows: false, read_snapshot_id, uuid, .. } =
+            &mut plan.change
+        {
+            let (name, hash) =
+                (format_table_name(&plan.namespace, &plan.name), xxh3_64(uuid.as_bytes()));
+            *read_snapshot_id = snapshots.get(&name).map(|it| it.parse().unwrap_or(-1));
+            // Another name of the UUID may be that of an old copy, so its snapshot does not count.
+            // The base was loaded before it.
+            if current_reads.iter().any(|it| it.0 == hash && it.1.as_ref() != Some(&name)) {
+                let base_id = self.base.as_ref().and_then(|it| it.snapshot_id).unwrap_or(-1);
+                if read_snapshot_id.replace(base_id).is_some_and(|it| it != base_id) {
+                    return Err(report_conflict(&plan, "another commit has changed its rows"));
+                }
+            }
         }
         let operator = WriteOperator {
             phase: WritePhase::Commit,
@@ -113,6 +129,7 @@ impl PreparedWrite {
         WriteMarker {
             binding: None,
             ledger_identity: None,
+            generation: None,
             table: self.written_table.clone(),
             plan_id: self.plan.id,
             directory_url: self.plan.layout.as_ref().map(|it| it.directory_url.clone()),
@@ -321,7 +338,10 @@ impl Writer {
             }
             WriteAction::Drop { is_view, is_optional } => {
                 match target.get_object(*is_view, *is_optional)? {
-                    Some(object) => Change::Drop { uuid: object.get_uuid().to_owned() },
+                    Some(object) => Change::Drop {
+                        uuid: object.get_uuid().to_owned(),
+                        expected_fields: Value::Null,
+                    },
                     None => Change::Nothing,
                 }
             }
@@ -368,6 +388,8 @@ impl Writer {
         };
         let change = require_staged_snapshot(session, existing.as_ref(), change);
         layout.as_ref().map(RowShaper::new).transpose()?;
+        // A table that is not staged has no directory yet.
+        layout.take_if(|_| matches!(&change, Change::CreateTable { staged, .. } if staged["location"].is_null()));
         let table_columns = table_fields.map(|fields| Arc::new(Schema::new(fields)));
         let target_columns = input_columns.or(table_columns.clone()).filter(|_| has_rows);
         let written_table =
@@ -524,7 +546,18 @@ impl Writer {
         (draft["schemas"], draft["partition-specs"]) = (json!([schema]), json!([spec]));
         RowShaper::new(&target.create_current_layout(&draft)?)?;
 
-        let staged = self.committer.stage_table(&target.namespace, &target.name, draft).await?;
+        let staging = self.committer.stage_table(&target.namespace, &target.name, draft.clone());
+        let staged = match staging.await {
+            // S3 Tables stages no table. The server then chooses the UUID, so a property marks the table.
+            Err(Error { kind: ErrorKind::InvalidParameter, .. })
+                if !definition.has_rows
+                    && !self.committer.replaces_metadata_file(&target.namespace) =>
+            {
+                draft["properties"][WRITE_ID_KEY] = target.plan_id.to_string().into();
+                draft
+            }
+            staged => staged?,
+        };
         check_format(&staged)?;
         let mut layout = target.create_current_layout(&staged)?;
         if self.committer.reads_directories(&target.namespace) {

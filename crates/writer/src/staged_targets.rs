@@ -49,13 +49,14 @@ pub(crate) fn check_staged_base(
     Err(Error::new(ErrorKind::WriteConflict, message))
 }
 
-/// Extends [`check_staged_base`] from the planning of a replacement to its commit.
+/// Extends [`check_staged_base`] from the planning of a drop or a replacement to its commit.
 pub(crate) fn require_staged_snapshot(
     session: &Session,
     table: Option<&StoredObject>,
     mut change: Change,
 ) -> Change {
-    if let Change::UpdateTable { expected_fields, keeps_rows: false, .. } = &mut change
+    if let Change::UpdateTable { expected_fields, keeps_rows: false, .. }
+    | Change::Drop { expected_fields, .. } = &mut change
         && let Some(table) = table.filter(|_| session.get_staged_write().is_some())
     {
         expected_fields[SNAPSHOT_KEY] = table.metadata[SNAPSHOT_KEY].clone();

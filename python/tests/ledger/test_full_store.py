@@ -189,3 +189,22 @@ def test_store_that_is_over_its_quota_by_more_than_the_reserve_is_collected(node
     assert fetch_result(node, save_result(node)) == [[1]]
     if log_days:
         wait_until(lambda: query_id in list_logged_ids(nodes, log_days))
+
+
+def test_row_of_a_manifest_that_a_full_store_deleted_outlasts_a_crash(nodes, store):
+    node = nodes.start_node(environment=store.get_environment())
+    query_id = save_result(node)
+    stop_nodes_after_cleanup(nodes)
+    query_id = age_query(nodes, query_id, 2 * DAY_SECONDS)
+
+    def refuse_writes(request, body):
+        is_refused = request.command == "PUT" and not request.path.endswith("/cluster")
+        return NO_SPACE_REPLY if is_refused else forward_request(store, request, body)
+
+    node = start_proxied_node(nodes, store, refuse_writes)
+    wait_until(lambda: not list_objects(nodes, query_id))
+    os.kill(node["pid"], signal.SIGKILL)
+    stop_nodes(nodes)
+
+    nodes.start_node(environment=store.get_environment())
+    wait_until(lambda: query_id in list_logged_ids(nodes, 7))

@@ -3,6 +3,7 @@
 import os
 import signal
 import threading
+from functools import partial
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -64,19 +65,30 @@ def test_error_waits_for_a_slow_write_of_its_row(binary_directory, start_stand_i
         wait_until(lambda: statements[-1] in list_rows(nodes, "query"))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="an error waits for a copy of its row for 1 s at most",
-)
-def test_rejection_during_an_outage_outlasts_a_crash(binary_directory, start_stand_in):
-    def refuse_log(request, body):
-        if request.command == "PUT" and "query_log" in request.path:
-            return 503, {}, b""
-        return forward_request(store, request, body)
+def refuse_log(store, request, body):
+    if request.command == "PUT" and "query_log" in request.path:
+        return 503, {}, b""
+    return forward_request(store, request, body)
 
+
+def test_rejection_during_an_outage_outlasts_a_crash(binary_directory, start_stand_in, tmp_path):
     with start_stand_in() as store, LocalNodes(binary_directory, store.root, "s3:/") as nodes:
-        call_api(start_proxied_node(nodes, store, refuse_log), "/v1/queries", sql="SELEC 1")
+        flag = f"--cache-dir={tmp_path}"
+        node = start_proxied_node(nodes, store, partial(refuse_log, store), flag)
+        call_api(node, "/v1/queries", sql="SELEC 1")
+        wait_until(lambda: any(tmp_path.glob("shoal-query-log-*/*d")))
+        crash_nodes(nodes)
+
+        nodes.start_node(flag, environment=store.get_environment())
+        wait_until(lambda: list_rows(nodes, "query") == ["SELEC 1"])
+        wait_until(lambda: not any(tmp_path.glob("shoal-query-log-*")))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing outlasts the node's machine")
+def test_rejection_during_an_outage_outlasts_its_disk(binary_directory, start_stand_in):
+    with start_stand_in() as store, LocalNodes(binary_directory, store.root, "s3:/") as nodes:
+        node = start_proxied_node(nodes, store, partial(refuse_log, store))
+        call_api(node, "/v1/queries", sql="SELEC 1")
         crash_nodes(nodes)
         assert any(nodes.directory.glob("ledger/system/query_log/*/*[dt]"))
 

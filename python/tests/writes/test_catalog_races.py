@@ -5,16 +5,19 @@ import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from dataclasses import replace
 
 import pyarrow as pa
 import pytest
-from psycopg import errors
+from psycopg import Error, errors
+from pyiceberg.schema import Schema
 
 from shoal_faults.http_proxy import repeat_request, run_proxy
 from shoal_faults.writes.catalogs import GLUE_CONFLICT, forward_to_glue
 from support.catalog_servers import run_glue, run_vending_rest
 from support.local_nodes import call_api, submit_query
+from support.nodes import wait_until
 from support.writable_clusters import WritableCluster, run_writable_cluster
 from support.writable_rest_catalog import WritableRestServer
 
@@ -175,6 +178,30 @@ def test_repeated_creation_reports_its_rows_after_a_rename(binary_directory, sta
             assert cluster.connect().execute(sql).rowcount == 2
 
 
+def test_files_of_a_creation_stay_if_its_table_is_not_found(binary_directory, stand_in, tmp_path):
+    """The repeated request is refused, and by then another catalog has the table."""
+
+    def intercept(request):
+        if request.headers["X-Amz-Target"].endswith(".CreateTable"):
+            request.forward()
+            moved_tables.append(server.writer.load_table("db.t"))
+            server.writer.drop_table("db.t")
+            server.writer.create_table("db.t", pa.schema({"id": pa.int32()}))
+
+    with (
+        run_glue(stand_in, tmp_path) as server,
+        run_proxy(server.environment["AWS_ENDPOINT_URL_GLUE"]) as proxy,
+    ):
+        moved_tables = []
+        proxy.intercept, server.environment["AWS_ENDPOINT_URL_GLUE"] = intercept, proxy.url
+        with (
+            run_writable_cluster(binary_directory, tmp_path, server) as cluster,
+            pytest.raises(errors.DuplicateTable),
+        ):
+            cluster.connect().execute("CREATE TABLE db.t AS SELECT 1 AS id")
+        assert moved_tables[0].scan().to_arrow()["id"].to_pylist() == [1]
+
+
 def test_view_with_unchanged_columns_names_its_schema(cluster, connection):
     """Java's server refuses the schema ID -1 if `add-schema` has added none."""
     name, bodies = f"db.v{uuid.uuid4().hex}", []
@@ -186,10 +213,41 @@ def test_view_with_unchanged_columns_names_its_schema(cluster, connection):
     connection.execute(f"DROP VIEW {name}")
 
 
-@pytest.mark.xfail(strict=True, raises=errors.InvalidParameterValue, reason="it always stages")
-def test_table_is_created_in_a_catalog_without_staging(cluster, connection):
-    cluster.proxy.intercept = lambda it: (400, {}, b"{}") if b"stage-create" in it.body else None
-    connection.execute(f"CREATE TABLE db.t{uuid.uuid4().hex} (id int)")
+def create_refusal(message):
+    error = {"message": message, "type": "BadRequestException", "code": 400}
+    return 400, {}, json.dumps({"error": error}).encode()
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_table_is_created_in_a_catalog_without_staging(cluster, connection, is_repeated):
+    def intercept(request):
+        if request.method != "POST" or not request.path.endswith("/tables"):
+            return None
+        body = json.loads(request.body)
+        if body.get("stage-create"):
+            return create_refusal("stage-create is not supported")
+        schema = Schema.model_validate(body["schema"])
+        cluster.writer.create_table(f"db.{body['name']}", schema, properties=body["properties"])
+        return 409 if is_repeated else 200, {}, b"{}"
+
+    name, cluster.proxy.intercept = f"db.t{uuid.uuid4().hex}", intercept
+    with pytest.raises(errors.InvalidParameterValue, match="stage-create"):
+        connection.execute(f"CREATE TABLE {name} AS SELECT 1 AS id")
+    connection.execute(f"CREATE TABLE {name} (id int)")
+    connection.execute(f"INSERT INTO {name} VALUES (1)")
+    assert list_ids(cluster, name) == [1]
+
+
+@pytest.mark.parametrize("message", ["only a drop with purge is supported", "the table is in use"])
+def test_drop_purges_only_if_the_catalog_requires_it(cluster, connection, message):
+    def intercept(request):
+        is_refused = request.method == "DELETE" and "purgeRequested=true" not in request.path
+        return create_refusal(message) if is_refused else None
+
+    name, cluster.proxy.intercept = create_table(cluster, 1), intercept
+    with nullcontext() if "purge" in message else pytest.raises(errors.InvalidParameterValue):
+        connection.execute(f"DROP TABLE {name}")
+    assert (name in list_names(cluster)) == ("purge" not in message)
 
 
 def test_repeated_rename_and_drop_succeed(cluster, connection):
@@ -226,12 +284,39 @@ def test_drop_spares_a_table_that_takes_the_name(cluster, connection):
     assert (list_ids(cluster, f"{name}_old"), list_ids(cluster, name)) == ([1], [2])
 
 
-def test_refused_drop_leaves_the_table_under_its_name(cluster, connection):
+@pytest.mark.parametrize("status", [None, 404])
+def test_drop_in_a_transaction_spares_a_commit_during_its_own(cluster, connection, status):
+    """With the status 404, the catalog has no renames."""
     name = create_table(cluster, 1)
-    cluster.proxy.intercept = lambda it: (403, {}, b"{}") if it.method == "DELETE" else None
-    with pytest.raises(errors.InsufficientPrivilege):
+
+    def commit_first(_):
+        cluster.writer.load_table(name).append(pa.table({"id": [2]}))
+        return status and (status, {}, b"{}")
+
+    cluster.proxy.intercept_once(is_change, commit_first)
+    with pytest.raises(errors.SerializationFailure), connection.transaction():
         connection.execute(f"DROP TABLE {name}")
-    assert list_ids(cluster, name) == [1]
+    assert list_ids(cluster, name) == [1, 2]
+
+
+@pytest.mark.parametrize(("status", "sqlstate"), [(403, "42501"), (409, "40001"), (500, "58030")])
+def test_refused_drop_leaves_the_table_under_its_name(cluster, connection, status, sqlstate):
+    name = create_table(cluster, 1)
+    cluster.proxy.intercept = lambda it: (status, {}, b"{}") if it.method == "DELETE" else None
+    with pytest.raises(Error) as error:
+        connection.execute(f"DROP TABLE {name}")
+    assert (error.value.sqlstate, list_ids(cluster, name)) == (sqlstate, [1])
+
+
+@pytest.mark.parametrize("status", [409, 500])
+@pytest.mark.parametrize("method", ["POST", "DELETE"])
+def test_drop_survives_an_error_reply_to_an_applied_request(cluster, connection, method, status):
+    names, name = list_names(cluster), create_table(cluster, 1)
+    cluster.proxy.intercept_once(
+        lambda it: it.method == method, lambda it: it.forward() and (status, {}, b"{}")
+    )
+    connection.execute(f"DROP TABLE {name}")
+    assert list_names(cluster) == names
 
 
 def drop_without_renames(cluster, connection, name, run_other_writer):
@@ -250,19 +335,82 @@ def test_drop_without_renames_reports_a_swap(cluster, connection):
     drop_without_renames(cluster, connection, name, lambda: swap_tables(cluster, name, next_name))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="K2: the catalog keeps no trace of either drop",
+@pytest.mark.parametrize(
+    "is_looked_up",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="K2: the catalog and the lake look as after a drop of the other table",
+            ),
+        ),
+    ],
 )
-def test_drop_without_renames_reports_a_recreation(cluster, connection):
+def test_drop_without_renames_reports_a_renamed_table(cluster, connection, is_looked_up):
     name, next_name = create_table(cluster, 1), create_table(cluster, 2)
+    lock, lookups = threading.Lock(), []
 
-    def recreate_table():
-        cluster.writer.drop_table(name)
-        cluster.writer.rename_table(next_name, name)
+    def intercept(request):
+        if request.path.endswith("/rename"):
+            return 404, {}, b"{}"
+        with lock:
+            if request.method != "DELETE":
+                lookups.append(request)
+                return request.forward()
+            cluster.writer.drop_table(name)
+            cluster.writer.rename_table(next_name, name)
+            if not is_looked_up:
+                return request.forward()
+            lookups.clear()
+        wait_until(lambda: len(lookups) > 4)
+        return None
 
-    drop_without_renames(cluster, connection, name, recreate_table)
+    cluster.proxy.intercept = intercept
+    with pytest.raises(errors.StatementCompletionUnknown, match=next_name.removeprefix("db.")):
+        connection.execute(f"DROP TABLE {name}")
+
+
+@pytest.mark.parametrize("suffix", ["", f"-{uuid.UUID(int=1).hex}"])
+def test_glue_drop_reports_a_table_that_is_created_before_its_request(
+    binary_directory, stand_in, tmp_path, suffix
+):
+    lock, schema, tables = threading.Lock(), pa.schema({"id": pa.int32()}), []
+
+    def create_next_table(directory_name):
+        location = f"{cluster.warehouse_url}/db.db/{directory_name}"
+        tables.append(server.writer.create_table("db.t", schema, location))
+
+    def intercept(request):
+        """No lookup sees the table that the first drop hits. The second drop precedes its table."""
+        with lock:
+            is_drop = request.headers["X-Amz-Target"].endswith(".DeleteTable")
+            if is_drop and not tables:
+                server.writer.drop_table("db.t")
+                create_next_table(f"t{suffix}")
+                return request.forward()
+            reply = request.forward()
+            if is_drop:
+                create_next_table("t")
+            return reply
+
+    with (
+        run_glue(stand_in, tmp_path) as server,
+        run_proxy(server.environment["AWS_ENDPOINT_URL_GLUE"]) as proxy,
+    ):
+        proxy.intercept, server.environment["AWS_ENDPOINT_URL_GLUE"] = intercept, proxy.url
+        with run_writable_cluster(binary_directory, tmp_path, server) as cluster:
+            connection = cluster.connect()
+            connection.execute("CREATE TABLE db.t (id int)")
+            with pytest.raises(errors.StatementCompletionUnknown) as error:
+                connection.execute("DROP TABLE db.t")
+            assert tables[0].metadata_location in str(error.value)
+
+            server.writer.register_table("db.t", tables[0].metadata_location)
+            connection.execute("DROP TABLE db.t")
+            assert server.writer.load_table("db.t").metadata_location == tables[1].metadata_location
 
 
 def test_rename_reports_a_table_that_takes_the_name(cluster, connection):

@@ -1,8 +1,10 @@
 """Repeated and delayed requests to the lake, and concurrent commits, lose no confirmed write."""
 
 import json
+import os
 import shutil
 import threading
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -31,9 +33,13 @@ def cluster(binary_directory, stand_in, tmp_path_factory):
     ):
         cluster.proxy = proxy
         cluster.lake = stand_in.root / server.url.removeprefix("s3://") / "db"
-        cluster.start_node(environment={"AWS_ENDPOINT_URL": proxy.url})
+        cluster.start_node(
+            f"--catalog=alias={server.url}", environment={"AWS_ENDPOINT_URL": proxy.url}
+        )
         cluster.ledger_url = (directory / "other").as_uri()
         cluster.start_node()
+        # In its first 2 s, a node repeats a refused task until it knows that it has no peer.
+        time.sleep(2)
         yield cluster
 
 
@@ -68,6 +74,12 @@ def test_refusal_of_an_applied_commit_is_a_success(cluster, connection, table):
     intercept_commit(cluster, lambda it: it.forward() and denial)
     connection.execute(f"INSERT INTO db.{table} VALUES (2)")
     assert list_ids(cluster, table) == [1, 2]
+
+
+def test_creation_is_repeated_after_an_error_of_the_store(cluster, connection, table):
+    has_arrived = intercept_commit(cluster, lambda _: (503, {}, b""))
+    connection.execute(f"CREATE TABLE db.{table}_new AS SELECT 3 AS id")
+    assert has_arrived.is_set() and list_ids(cluster, f"{table}_new") == [3]
 
 
 def test_manifests_of_an_overtaken_commit_are_deleted(cluster, connection, table):
@@ -139,13 +151,40 @@ def test_stalled_rename_cannot_overwrite_a_confirmed_commit(binary_directory, tm
         assert connection.execute("TABLE db.t ORDER BY id").fetchall() == [(1,), (2,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K1: nothing stops a running copy")
 def test_stalled_copy_cannot_overwrite_a_confirmed_commit(cluster, connection, table):
     directory = cluster.lake / table / "metadata"
-    content = (directory / "v1.metadata.json").read_bytes()
+    metadata = json.loads((directory / "v1.metadata.json").read_text())
+    content = json.dumps(metadata | {"last-updated-ms": metadata["last-updated-ms"] + 1}).encode()
     (directory / f"{uuid.uuid4()}{METADATA_SUFFIX}").write_bytes(content)
     connection.execute(f"INSERT INTO db.{table} VALUES (2)")
+    connection.execute(f"INSERT INTO db.{table} VALUES (3)")
     (directory / "v2.metadata.json").write_bytes(content)
+    assert list_ids(cluster, table) == [1, 2, 3]
+
+    with pytest.raises(errors.DataCorrupted, match=r"overwritten \S+/v2.metadata.json"):
+        cluster.connect(1).execute(f"INSERT INTO db.{table} VALUES (4)")
+    (marker_path,) = directory.glob("*.aborted")
+    marker_path.unlink()
+    connection.execute(f"INSERT INTO db.{table} VALUES (5)")
+    assert list_ids(cluster, table) == [1, 2, 3, 5]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K1: the marker has expired")
+def test_copy_that_stalls_for_an_hour_is_reported(cluster, connection, table):
+    directory = cluster.lake / table / "metadata"
+    (marker_path := directory / f"{uuid.uuid4()}.2.aborted").touch()
+    os.utime(marker_path, (0, 0))
+    connection.execute(f"INSERT INTO db.{table} VALUES (2)")
+    shutil.copy(directory / "v4.metadata.json", directory / "v2.metadata.json")
+    with pytest.raises(errors.DataCorrupted):
+        connection.execute(f"INSERT INTO db.{table} VALUES (3)")
+
+
+def test_next_write_supersedes_the_versions_of_a_lost_nodes_marker(cluster, connection, table):
+    directory = cluster.lake / table / "metadata"
+    (directory / f"{uuid.uuid4()}.2.aborted").touch()
+    connection.execute(f"INSERT INTO db.{table} VALUES (2)")
+    shutil.copy(directory / "v1.metadata.json", directory / "v2.metadata.json")
     assert list_ids(cluster, table) == [1, 2]
 
 
@@ -167,7 +206,13 @@ def test_failure_does_not_wait_for_the_deletion_of_files(cluster, connection, ta
 
 @pytest.mark.parametrize(
     ("source", "expected"),
-    [("db.{0}", [1, 2]), ("(VALUES (1)) v(id)", [11]), ("db.{0} FOR VERSION AS OF {1}", [11])],
+    [
+        ("db.{0}", [1, 2]),
+        ("db.{0} FOR VERSION AS OF 'main'", [1, 2]),
+        ("alias.db.{0}", [1, 2]),
+        ("(VALUES (1)) v(id)", [11]),
+        ("db.{0} FOR VERSION AS OF {1}", [11]),
+    ],
 )
 def test_replacement_conflicts_if_it_has_read_the_current_rows(
     cluster, connection, table, source, expected
@@ -181,6 +226,13 @@ def test_replacement_conflicts_if_it_has_read_the_current_rows(
             cluster.connect(1).execute(f"INSERT INTO db.{table} VALUES (2)")
         is_conflict = isinstance(replacement.exception(), errors.SerializationFailure)
     assert (is_conflict, list_ids(cluster, table)) == (expected == [1, 2], expected)
+
+
+def test_table_is_replaced_from_an_old_copy_with_its_uuid(cluster, connection, table):
+    shutil.copytree(cluster.lake / table, cluster.lake / f"{table}_copy")
+    connection.execute(f"INSERT INTO db.{table} VALUES (2)")
+    connection.execute(f"CREATE OR REPLACE TABLE db.{table} AS TABLE db.{table}_copy")
+    assert list_ids(cluster, table) == [1]
 
 
 def test_truncate_lists_the_files_that_it_removes(cluster, connection, table):

@@ -1,5 +1,6 @@
 """Lost and delayed requests to a real Hive metastore."""
 
+import json
 import os
 import signal
 import socket
@@ -111,17 +112,17 @@ def test_insert_survives_a_lost_message(proxy, fault):
     assert not faults
 
 
-@pytest.mark.parametrize("is_applied", [False, True])
-def test_takeover_commits_despite_the_lock_of_a_lost_node(proxy, is_applied):
-    name, survivor = f"locked_{int(is_applied)}", proxy.nodes.nodes[0]
+def kill_lock_holder(proxy, name, sql, is_applied, run_other_writer=lambda: None):
+    """Return the result of `sql`, whose node is killed at its request."""
     proxy.intercept = lambda *_: False
     proxy.connection.execute(f"CREATE TABLE db.{name} AS SELECT 1 AS id")
-    victims = [proxy.nodes.start_node("--allow-writes")]
+    survivor, victims = proxy.nodes.nodes[0], [proxy.nodes.start_node("--allow-writes")]
     proxy.nodes.wait_for_members()
 
     def kill_holder(method, content, upstream):
         if not victims or not is_commit(method, content):
             return False
+        run_other_writer()
         proxy.nodes.nodes.remove(victims[0])
         os.kill(victims.pop()["pid"], signal.SIGKILL)
         if is_applied:
@@ -130,11 +131,44 @@ def test_takeover_commits_despite_the_lock_of_a_lost_node(proxy, is_applied):
         return True
 
     proxy.intercept = kill_holder
-    query_id = submit_query(victims[0], f"INSERT INTO db.{name} VALUES (2)")
-    assert call_api(survivor, f"/v1/queries/{query_id}/result").json()["rows"] == [[1]]
-    assert proxy.connection.execute(f"TABLE db.{name} ORDER BY id").fetchall() == [(1,), (2,)]
+    query_id = submit_query(victims[0], sql)
+    result = call_api(survivor, f"/v1/queries/{query_id}/result").json()
     with proxy.catalog._client as client:
         assert not victims and not client.show_locks(ShowLocksRequest("db", name)).locks
+    return result
+
+
+@pytest.mark.parametrize("is_applied", [False, True])
+def test_takeover_commits_despite_the_lock_of_a_lost_node(proxy, is_applied):
+    name = f"locked_{int(is_applied)}"
+    result = kill_lock_holder(proxy, name, f"INSERT INTO db.{name} VALUES (2)", is_applied)
+    assert result["rows"] == [[1]]
+    assert proxy.connection.execute(f"TABLE db.{name} ORDER BY id").fetchall() == [(1,), (2,)]
+
+
+def test_takeover_releases_the_lock_of_a_rename(proxy):
+    sql = "ALTER TABLE db.former RENAME TO renamed"
+    assert "error" not in kill_lock_holder(proxy, "former", sql, True)
+
+
+def test_takeover_releases_the_lock_of_a_write_that_fails(proxy):
+    def commit_without_lock():
+        table = proxy.catalog.load_table("db.failed")
+        snapshot = table.metadata.snapshots[0]
+        later = snapshot.model_copy(update={"snapshot_id": 7, "sequence_number": 2})
+        update = {"snapshots": [snapshot, later], "last_sequence_number": 2}
+        metadata = json.loads(table.metadata.model_copy(update=update).model_dump_json())
+        metadata["current-snapshot-id"] = metadata["refs"]["main"]["snapshot-id"] = 7
+        url = table.metadata_location.replace("/00000-", "/00001-")
+        with table.io.new_output(url).create() as file:
+            file.write(json.dumps(metadata).encode())
+        with proxy.catalog._client as client:
+            definition = client.get_table("db", "failed")
+            definition.parameters["metadata_location"] = url
+            client.alter_table("db", "failed", definition)
+
+    result = kill_lock_holder(proxy, "failed", "DELETE FROM db.failed", False, commit_without_lock)
+    assert result["error"]["code"] == "40001"
 
 
 def test_lock_is_kept_while_a_commit_is_pending(proxy):

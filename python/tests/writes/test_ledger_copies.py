@@ -116,8 +116,19 @@ def test_rollback_that_keeps_the_cluster_record_changes_no_table(cluster, is_can
     assert list_ids(cluster) == ([] if is_cancelled else [1])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a read-only node leaves no trace")
-def test_write_that_a_read_only_node_cancelled_does_not_commit_after_a_rollback(cluster):
+@pytest.mark.parametrize(
+    "is_exact",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="neither store has a trace of the cancel"
+            ),
+        ),
+    ],
+)
+def test_write_that_a_read_only_node_cancelled_does_not_commit_after_a_rollback(cluster, is_exact):
     node = cluster.start_node(environment=cluster.proxied)
     cluster.connect().execute("CREATE TABLE db.t (id int)")
     with cluster.proxy.hold_uploads(".parquet") as wait_for_upload:
@@ -125,11 +136,46 @@ def test_write_that_a_read_only_node_cancelled_does_not_commit_after_a_rollback(
         wait_for_upload()
         copy_ledger(cluster.ledger, cluster.directory / "backup")
         kill_nodes(cluster)
+    if is_exact:
+        # A rollback of the file system leaves no trace of what ran in between.
+        cluster.ledger_url = (cluster.directory / "backup").as_uri()
     cancel_query(cluster.start_node(allows_writes=False), query_id)
     kill_nodes(cluster)
-    roll_back_ledger(cluster)
+    if is_exact:
+        cluster.ledger_url = cluster.ledger.as_uri()
+    else:
+        roll_back_ledger(cluster)
+        generation = "shoal-write-generation"
+        shutil.copy2(cluster.directory / "backup" / generation, cluster.ledger / generation)
     wait_for_status(cluster.start_node(), query_id)
     assert list_ids(cluster) == []
+
+
+def test_failure_after_the_first_step_does_not_commit_after_a_rollback(cluster):
+    node = cluster.start_node(environment=cluster.proxied)
+    cluster.connect().execute("CREATE TABLE db.t (id int)")
+    denial = 403, {}, b"<Error><Code>AccessDenied</Code></Error>"
+    cluster.proxy.intercept = lambda it: denial if it.is_upload(".avro") else None
+    with cluster.proxy.hold_uploads(".avro") as wait_for_upload:
+        query_id = submit_query(node, INSERT)
+        wait_for_upload()
+        copy_ledger(cluster.ledger, cluster.directory / "backup")
+    assert "42501" in str(wait_for_status(node, query_id)["error"])
+    kill_nodes(cluster)
+    roll_back_ledger(cluster)
+    assert "40003" in str(wait_for_status(cluster.start_node(), query_id).get("error"))
+    assert list_ids(cluster) == []
+
+
+def test_keyed_delete_of_no_rows_is_not_repeated_by_a_ledger_that_lacks_its_key(cluster):
+    for name, expected in [("ledger", [1]), ("empty", [1, 1])]:
+        cluster.ledger_url = (cluster.directory / name).as_uri()
+        node = cluster.start_node()
+        cluster.connect(-1).execute("CREATE TABLE IF NOT EXISTS db.t (id int)")
+        query_id = submit_query(node, "DELETE FROM db.t", idempotency_key="purge")
+        assert wait_for_status(node, query_id)["state"] == "succeeded"
+        cluster.connect(-1).execute(INSERT)
+        assert list_ids(cluster) == expected
 
 
 def test_keyed_write_is_not_repeated_after_a_rollback(cluster):
@@ -173,6 +219,23 @@ def test_cancelled_drop_does_not_apply_after_a_rollback(binary_directory, stand_
             is_cut.set()
         roll_back_ledger(cluster)
         assert "40003" in str(wait_for_status(cluster.start_node(), query_id).get("error"))
+        assert server.writer.table_exists("db.t")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a drop leaves no record of its key")
+def test_keyed_drop_is_not_repeated_by_a_ledger_that_lacks_its_key(
+    binary_directory, stand_in, tmp_path
+):
+    with (
+        run_sqlite(stand_in, tmp_path) as server,
+        WritableCluster(binary_directory, tmp_path, server) as cluster,
+    ):
+        server.writer.create_namespace("db")
+        for name in ["ledger", "empty"]:
+            server.writer.create_table("db.t", pa.schema({"id": pa.int32()}))
+            cluster.ledger_url = (tmp_path / name).as_uri()
+            node = cluster.start_node()
+            wait_for_status(node, submit_query(node, "DROP TABLE db.t", idempotency_key="drop"))
         assert server.writer.table_exists("db.t")
 
 

@@ -18,7 +18,8 @@ use super::metadata_cleanup::{delete_old_versions, is_cleanup_enabled};
 use super::pending_renames::PendingRenames;
 use super::version_hint::update_version_hint;
 use super::{
-    CatalogChange, CommitError, CommitResult, Committer, MetadataFiles, StoredObject, refuse_change,
+    AbortMarker, CatalogChange, CommitError, CommitResult, Committer, MetadataFiles, StoredObject,
+    refuse_change,
 };
 use crate::ObjectKind;
 use crate::hadoop::{MetadataDirectory, parse_foreign_version, report_deletion};
@@ -118,7 +119,12 @@ fn convert_create_error(error: object_store::Error) -> Error {
 
 #[async_trait]
 impl Committer for HadoopCommitter {
-    async fn load_object(&self, namespace: &str, name: &str) -> Result<Option<StoredObject>> {
+    async fn load_object_below(
+        &self,
+        namespace: &str,
+        name: &str,
+        _: &str,
+    ) -> Result<Option<StoredObject>> {
         let directory = MetadataDirectory::new(
             self.storage.clone(),
             &format!("{}/{namespace}/{name}", self.url),
@@ -135,23 +141,52 @@ impl Committer for HadoopCommitter {
                 .map(|()| None);
         };
         let metadata_url = format!("{}/{namespace}/{name}/metadata", self.url);
-        let pending_urls =
+        let (mut pending_urls, abort_markers) =
             self.pending_renames.wait_for_renames(&self.storage, &metadata_url).await?;
         let table = self.files.load_object(ObjectKind::Table, &listed.url, Some(listed.size));
         let table = table.await?.ok_or_else(|| report_deletion(&listed.url))?;
         if self.is_published_copy(&table.metadata, &metadata_url).await? {
             return Err(report_foreign_table(namespace, name));
         }
+        let open_markers = abort_markers.iter().filter(|it| it.max_version >= listed.version);
+        pending_urls.extend(open_markers.map(|it| it.url.clone()));
         let token = serde_json::json!([listed.version, listed.suffix]);
-        Ok(Some(StoredObject { token, pending_urls, ..table }))
+        Ok(Some(StoredObject { token, pending_urls, abort_markers, ..table }))
     }
 
     async fn read_snapshot(&self, _: &str, table: &StoredObject, id: i64) -> Result<Value> {
         self.files.read_snapshot(table, id).await
     }
 
-    async fn abort_pending_commits(&self, _: &str, table: &StoredObject) -> Result<()> {
-        self.pending_renames.abort_renames(&self.storage, &table.pending_urls).await
+    async fn abort_pending_commits(
+        &self,
+        namespace: &str,
+        name: &str,
+        table: &StoredObject,
+    ) -> Result<()> {
+        let mut temporary_urls = table.pending_urls.clone();
+        temporary_urls.retain(|url| table.abort_markers.iter().all(|it| it.url != *url));
+        if temporary_urls.is_empty() {
+            // The next load shows whether a version without changes has superseded this one.
+            let change = CatalogChange::UpdateTable { base: table, updates: Vec::new() };
+            return match self.apply_change(namespace, name, change).await {
+                Err(CommitError::NotSent(error) | CommitError::Refused(error))
+                    if error.kind != ErrorKind::WriteConflict =>
+                {
+                    Err(error)
+                }
+                _ => Ok(()),
+            };
+        }
+        let url = format!("{}/{namespace}/{name}", self.url);
+        if self.storage.find_local_path(&url).is_none() {
+            // The base of a rename precedes its temporary file, and may be later than `table`.
+            let directory = MetadataDirectory::new(self.storage.clone(), &url);
+            let Some(latest) = directory.list_latest_files().await?.current else { return Ok(()) };
+            let marker = AbortMarker::new(&format!("{url}/metadata"), latest.version + 1);
+            self.storage.write_object(&marker.url, Default::default()).await?;
+        }
+        self.pending_renames.abort_renames(&self.storage, &temporary_urls).await
     }
 
     /// A namespace is a prefix, which exists as soon as it has a table.
@@ -210,13 +245,7 @@ impl Committer for HadoopCommitter {
         Ok(is_stray)
     }
 
-    async fn announce_commit(
-        &self,
-        namespace: &str,
-        name: &str,
-        _: u64,
-        metadata: &Value,
-    ) -> Result<()> {
+    async fn announce_commit(&self, namespace: &str, name: &str, metadata: &Value) -> Result<()> {
         update_version_hint(&self.storage, format!("{}/{namespace}/{name}", self.url)).await?;
         if is_cleanup_enabled(metadata) {
             let directory_url = format!("{}/{namespace}/{name}/metadata", self.url);
@@ -252,6 +281,11 @@ impl Committer for HadoopCommitter {
         };
         let directory = format!("{}/{namespace}/{name}/metadata", self.url);
         self.is_store_verified.get_or_try_init(|| self.verify_store(&directory)).await?;
+        for marker in base.iter().flat_map(|it| &it.abort_markers) {
+            if marker.max_version + 1 < version {
+                marker.check_versions(&self.files, &directory).await?;
+            }
+        }
         let url = format!("{directory}/v{version}.metadata.json");
         let (content, _reservation) = self.files.encode_file(base, &Arc::new(metadata)).await?;
         match self.create_object(&url, content).await.map_err(CommitError::Uncertain)? {

@@ -1,6 +1,7 @@
 //! Changes a catalog. Each change is one atomic request, which is sent once: only the caller can know
 //! whether repeating it is safe.
 
+mod abort_markers;
 mod documents;
 mod hadoop;
 mod history;
@@ -17,6 +18,7 @@ use async_trait::async_trait;
 use serde_json::Value;
 use shoal_core::{Error, ErrorKind, Result, SnapshotEntry};
 
+use self::abort_markers::AbortMarker;
 pub(crate) use self::documents::find_current_schema;
 pub use self::documents::{find_equal_item, find_item, is_shadowed_partition_field};
 pub(crate) use self::hadoop::HadoopCommitter;
@@ -34,8 +36,10 @@ pub struct StoredObject {
     /// Its metadata file. Of the history, that has only the current snapshot.
     pub metadata: Arc<Value>,
     history: Arc<History>,
-    /// The temporary files of other writers' commits that may still overwrite this version.
+    /// The temporary files of other writers' commits that may still overwrite this version or the next,
+    /// and the markers of such files.
     pub pending_urls: Vec<String>,
+    pub(crate) abort_markers: Vec<AbortMarker>,
     pub(crate) url: String,
     /// What the catalog needs in order to replace exactly this version.
     pub(crate) token: Value,
@@ -43,8 +47,8 @@ pub struct StoredObject {
 
 impl StoredObject {
     fn new(kind: ObjectKind, metadata: Arc<Value>, url: String) -> Self {
-        let (history, pending_urls, token) = Default::default();
-        Self { kind, metadata, history, pending_urls, url, token }
+        let (history, pending_urls, abort_markers, token) = Default::default();
+        Self { kind, metadata, history, pending_urls, abort_markers, url, token }
     }
 
     /// Returns all snapshots of a table.
@@ -55,6 +59,11 @@ impl StoredObject {
     /// Returns the column rules of a table's current snapshot.
     pub fn get_column_rules(&self) -> Option<&str> {
         self.history.column_rules.as_deref()
+    }
+
+    /// Returns the URLs of its logged metadata files and of its current one, which is last.
+    pub fn list_metadata_urls(&self) -> impl Iterator<Item = &str> {
+        metadata_cleanup::list_logged_urls(&self.metadata).chain([&*self.url])
     }
 
     pub(crate) fn get_size_bytes(&self) -> u64 {
@@ -72,16 +81,16 @@ impl StoredObject {
 #[derive(Debug)]
 #[expect(missing_docs, reason = "the fields are the same in each variant")]
 pub enum CatalogChange<'a> {
-    /// Creates the table that [`Committer::stage_table`] returned.
+    /// Creates the table that [`Committer::stage_table`] returned, or in a REST catalog an empty one from its draft.
     CreateTable { staged: &'a Value, updates: Vec<Value> },
     /// Applies only if the main branch, the schema and the partitioning are those of `base`.
     UpdateTable { base: &'a StoredObject, updates: Vec<Value> },
     /// Creates a view, or adds a version to `base`.
     PutView { base: Option<&'a StoredObject>, schema: &'a Value, version: &'a Value },
-    /// Removes the name, and deletes no file.
-    Drop { base: &'a StoredObject },
-    /// Gives the object a name that is free.
-    Rename { base: &'a StoredObject, namespace: &'a str, name: &'a str },
+    /// Removes the name. With `may_purge`, a catalog that refuses to keep the files deletes them.
+    Drop { base: &'a StoredObject, may_purge: bool },
+    /// Gives the object a name that is free. `write_id` is that of [`Committer::release_locks`].
+    Rename { base: &'a StoredObject, namespace: &'a str, name: &'a str, write_id: u64 },
     /// The object's name is ignored.
     CreateNamespace,
     /// Applies only to an empty namespace. The object's name is ignored.
@@ -135,17 +144,17 @@ pub type CommitResult = std::result::Result<(), CommitError>;
 #[async_trait]
 pub trait Committer: Send + Sync {
     /// Returns a version that was current at some moment during this call.
-    async fn load_object(&self, namespace: &str, name: &str) -> Result<Option<StoredObject>>;
+    async fn load_object(&self, namespace: &str, name: &str) -> Result<Option<StoredObject>> {
+        self.load_object_below(namespace, name, "").await
+    }
 
     /// Like [`Self::load_object`], but may skip an object whose metadata file is not below `location`.
     async fn load_object_below(
         &self,
         namespace: &str,
         name: &str,
-        _location: &str,
-    ) -> Result<Option<StoredObject>> {
-        self.load_object(namespace, name).await
-    }
+        location: &str,
+    ) -> Result<Option<StoredObject>>;
 
     /// Returns whether the lake shows that a refused creation of `staged` has not applied before. `holder`
     /// has its name.
@@ -163,7 +172,12 @@ pub trait Committer: Send + Sync {
 
     /// Makes the commits of [`StoredObject::pending_urls`] fail, unless they have applied. `table` must then be
     /// loaded again.
-    async fn abort_pending_commits(&self, _namespace: &str, _table: &StoredObject) -> Result<()> {
+    async fn abort_pending_commits(
+        &self,
+        _namespace: &str,
+        _name: &str,
+        _table: &StoredObject,
+    ) -> Result<()> {
         Ok(())
     }
 
@@ -200,15 +214,19 @@ pub trait Committer: Send + Sync {
         Ok(false)
     }
 
-    /// Tells other engines of the write `snapshot_id`, which is known to have applied. `metadata` is the table's since
+    /// Tells other engines of a write that is known to have applied. `metadata` is the table's since
     /// then, or NULL for a new table.
     async fn announce_commit(
         &self,
         _namespace: &str,
         _name: &str,
-        _snapshot_id: u64,
         _metadata: &Value,
     ) -> Result<()> {
+        Ok(())
+    }
+
+    /// Releases the locks that a lost node took for the write `write_id`, which has ended.
+    async fn release_locks(&self, _namespace: &str, _name: &str, _write_id: u64) -> Result<()> {
         Ok(())
     }
 

@@ -4,7 +4,7 @@
 //! renames. On a local disk and on S3 the rename overwrites a version that was created after the check.
 //! The temporary file exists from before the check until after the rename. So the content of a version
 //! is final once the temporary files that were listed after its creation are gone. A rename fails once
-//! its temporary file has been deleted, and its writer then repeats the commit.
+//! its temporary file has been deleted, and its writer then repeats the commit. `abort_markers` has the exception.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -14,6 +14,8 @@ use parking_lot::Mutex;
 use shoal_core::Result;
 use shoal_storage::{ListRange, Storage};
 use uuid::Uuid;
+
+use super::AbortMarker;
 
 /// A temporary file that stays for longer is deleted.
 const RENAME_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,12 +28,13 @@ const MAX_SINGLE_LISTING_KEYS: usize = 900;
 pub(super) struct PendingRenames(Mutex<HashMap<String, Instant>>);
 
 impl PendingRenames {
-    /// Returns the temporary files that can still overwrite a version that `directory_url` had before this call.
+    /// Returns the temporary files that can still overwrite a version that `directory_url` had before this call,
+    /// and the markers of deleted ones.
     pub(super) async fn wait_for_renames(
         &self,
         storage: &Storage,
         directory_url: &str,
-    ) -> Result<Vec<String>> {
+    ) -> Result<(Vec<String>, Vec<AbortMarker>)> {
         let names = list_names(storage, directory_url).await?;
         let wait_for_file = |name: &String| {
             let url = format!("{directory_url}/{name}");
@@ -49,14 +52,19 @@ impl PendingRenames {
         };
         let waits =
             Vec::from_iter(names.iter().filter(|it| is_temporary_name(it)).map(wait_for_file));
-        Ok(try_join_all(waits).await?.into_iter().flatten().collect())
+        let has_waited = !waits.is_empty();
+        let urls = try_join_all(waits).await?.into_iter().flatten().collect();
+        // A file that is gone may have been deleted by another node, which writes its marker first.
+        let names = if has_waited { list_names(storage, directory_url).await? } else { names };
+        let markers = names.iter().filter_map(|it| AbortMarker::parse_name(directory_url, it));
+        Ok((urls, markers.collect()))
     }
 
     /// Deletes the temporary files `urls`.
     pub(super) async fn abort_renames(&self, storage: &Storage, urls: &[String]) -> Result<()> {
         try_join_all(urls.iter().map(|url| storage.delete_object(url))).await?;
         self.0.lock().retain(|url, _| !urls.contains(url));
-        // An object store renames by a copy, which may have begun.
+        // A copy that has begun keeps its commit if it arrives in this time.
         if urls.iter().any(|url| storage.find_local_path(url).is_none()) {
             tokio::time::sleep(RENAME_TIMEOUT).await;
         }

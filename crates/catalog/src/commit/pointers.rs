@@ -8,7 +8,7 @@ use shoal_core::{Error, ErrorKind, Result};
 use uuid::Uuid;
 
 use super::documents::{add_view_version, apply_updates};
-use super::metadata_cleanup::{delete_old_metadata, is_cleanup_enabled, list_logged_urls};
+use super::metadata_cleanup::{delete_old_metadata, is_cleanup_enabled};
 use super::{
     CatalogChange, CommitError, CommitResult, Committer, MetadataFiles, StoredObject,
     report_missing_namespace,
@@ -40,8 +40,8 @@ pub(crate) trait PointerStore: Send + Sync {
         true
     }
 
-    /// Releases the locks that a lost node took for the write `snapshot_id`, which has applied.
-    async fn release_locks(&self, _namespace: &str, _name: &str, _snapshot_id: u64) -> Result<()> {
+    /// See [`Committer::release_locks`].
+    async fn release_locks(&self, _namespace: &str, _name: &str, _write_id: u64) -> Result<()> {
         Ok(())
     }
 
@@ -90,16 +90,11 @@ impl PointerCommitter {
 
 /// Returns the metadata file that has replaced `url`, if the log of `current` shows it.
 fn find_successor<'a>(current: &'a StoredObject, url: &str) -> Option<&'a str> {
-    let urls = list_logged_urls(&current.metadata).chain([&*current.url]);
-    urls.skip_while(|it| *it != url).nth(1)
+    current.list_metadata_urls().skip_while(|it| *it != url).nth(1)
 }
 
 #[async_trait]
 impl Committer for PointerCommitter {
-    async fn load_object(&self, namespace: &str, name: &str) -> Result<Option<StoredObject>> {
-        self.load_object_below(namespace, name, "").await
-    }
-
     async fn load_object_below(
         &self,
         namespace: &str,
@@ -130,14 +125,8 @@ impl Committer for PointerCommitter {
         self.store.drops_unconditionally()
     }
 
-    async fn announce_commit(
-        &self,
-        namespace: &str,
-        name: &str,
-        snapshot_id: u64,
-        _: &Value,
-    ) -> Result<()> {
-        self.store.release_locks(namespace, name, snapshot_id).await
+    async fn release_locks(&self, namespace: &str, name: &str, write_id: u64) -> Result<()> {
+        self.store.release_locks(namespace, name, write_id).await
     }
 
     async fn stage_table(&self, namespace: &str, name: &str, mut draft: Value) -> Result<Value> {

@@ -22,11 +22,6 @@ impl CommitRouter {
 
 #[async_trait]
 impl Committer for CommitRouter {
-    async fn load_object(&self, namespace: &str, name: &str) -> Result<Option<StoredObject>> {
-        let (committer, namespace) = self.route_namespace(namespace)?;
-        committer.load_object(namespace, name).await
-    }
-
     async fn load_object_below(
         &self,
         namespace: &str,
@@ -52,9 +47,14 @@ impl Committer for CommitRouter {
         committer.read_snapshot(namespace, table, id).await
     }
 
-    async fn abort_pending_commits(&self, namespace: &str, table: &StoredObject) -> Result<()> {
+    async fn abort_pending_commits(
+        &self,
+        namespace: &str,
+        name: &str,
+        table: &StoredObject,
+    ) -> Result<()> {
         let (committer, namespace) = self.route_namespace(namespace)?;
-        committer.abort_pending_commits(namespace, table).await
+        committer.abort_pending_commits(namespace, name, table).await
     }
 
     async fn has_namespace(&self, namespace: &str) -> Result<bool> {
@@ -91,15 +91,14 @@ impl Committer for CommitRouter {
         committer.revoke_stray_commit(namespace, name, snapshot_id).await
     }
 
-    async fn announce_commit(
-        &self,
-        namespace: &str,
-        name: &str,
-        snapshot_id: u64,
-        metadata: &Value,
-    ) -> Result<()> {
+    async fn announce_commit(&self, namespace: &str, name: &str, metadata: &Value) -> Result<()> {
         let (committer, namespace) = self.route_namespace(namespace)?;
-        committer.announce_commit(namespace, name, snapshot_id, metadata).await
+        committer.announce_commit(namespace, name, metadata).await
+    }
+
+    async fn release_locks(&self, namespace: &str, name: &str, write_id: u64) -> Result<()> {
+        let (committer, namespace) = self.route_namespace(namespace)?;
+        committer.release_locks(namespace, name, write_id).await
     }
 
     async fn apply_change(

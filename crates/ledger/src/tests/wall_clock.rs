@@ -3,8 +3,10 @@
 use super::*;
 
 /// Steps all clocks by two days an hour after a query, and returns that query and a new node.
-fn start_node_after_step(witness_count: usize) -> (QueryId, TestNode) {
+fn start_node_after_step(witness_count: usize, is_rebooted: bool) -> (QueryId, TestNode) {
     let node = TestNode::start_first();
+    node.store.world.lock().boot = Some((1, Duration::ZERO));
+    block_on(node.ledger.record_boot_step()).unwrap();
     let query_id = node.run_query(1, Some(DAY));
     node.advance_time(HOUR);
     let origin = node.ledger.read_wall_origin();
@@ -15,14 +17,20 @@ fn start_node_after_step(witness_count: usize) -> (QueryId, TestNode) {
         node.advance_time(Duration::from_secs(1));
         block_on(node.ledger.record_wall_step(origin)).unwrap();
     }
-    let peer = node.start_peer();
-    block_on(peer.ledger.load_wall_steps()).unwrap();
-    (query_id, peer)
+    if is_rebooted {
+        node.store.world.lock().boot = Some((2, HOUR));
+    }
+    (query_id, start_next_node(&node))
 }
 
-#[test]
-fn result_outlasts_a_step_that_an_earlier_node_has_seen() {
-    let (query_id, node) = start_node_after_step(3);
+fn start_next_node(node: &TestNode) -> TestNode {
+    let peer = node.start_peer();
+    block_on(peer.ledger.load_wall_steps()).unwrap();
+    block_on(peer.ledger.record_boot_step()).unwrap();
+    peer
+}
+
+fn check_retention(query_id: QueryId, node: &TestNode) {
     node.advance_time(22 * HOUR);
     assert!(node.is_readable(query_id));
     node.advance_time(2 * HOUR);
@@ -30,10 +38,25 @@ fn result_outlasts_a_step_that_an_earlier_node_has_seen() {
     assert_eq!(node.count_objects("results"), 0);
 }
 
-/// A known bug: the ledger is the same as after two days without a node.
+#[test]
+fn result_outlasts_a_step_that_an_earlier_node_has_seen() {
+    for is_rebooted in [false, true] {
+        let (query_id, node) = start_node_after_step(3, is_rebooted);
+        check_retention(query_id, &node);
+    }
+}
+
+#[test]
+fn result_outlasts_a_step_while_no_node_runs() {
+    let (query_id, node) = start_node_after_step(0, false);
+    assert!(node.is_readable(query_id));
+    check_retention(query_id, &start_next_node(&node));
+}
+
+/// A known bug: the ledger and the machine are the same as after two days without power.
 #[test]
 #[should_panic(expected = "the result has expired early")]
-fn result_outlasts_a_step_while_no_node_runs() {
-    let (query_id, node) = start_node_after_step(0);
+fn result_outlasts_a_step_during_a_reboot() {
+    let (query_id, node) = start_node_after_step(0, true);
     assert!(node.is_readable(query_id), "the result has expired early");
 }

@@ -63,6 +63,9 @@ pub(crate) struct SnapshotRecorder<'a> {
     /// The current snapshot, or the empty string, of each table that a write reads and so may change.
     /// If two tables have one key, the table with row identities counts.
     pub(crate) changed_snapshots: Mutex<Snapshots>,
+    /// The UUID's hash of each table whose current rows the query reads, with its key in
+    /// `changed_snapshots`, unless it names their branch.
+    pub(crate) current_reads: Mutex<BTreeSet<(u64, Option<String>)>>,
     /// The tables and views whose grants the query needed.
     pub(crate) names: Mutex<BTreeSet<ObjectName>>,
     /// The names that scans give the tables that have a policy, and those that a policy reads.
@@ -93,6 +96,7 @@ impl<'a> SnapshotRecorder<'a> {
             catalog_time,
             snapshots,
             changed_snapshots: Mutex::default(),
+            current_reads: Mutex::default(),
             names,
             policy_sources: Mutex::default(),
             obsolete_masks: Mutex::default(),
@@ -269,6 +273,13 @@ impl<'a> SnapshotRecorder<'a> {
     ) -> Result<Relation> {
         let report_other_kind =
             || Error::new(ErrorKind::UndefinedTable, format!("\"{name}\" is not an Iceberg table"));
+        let is_current = name.version == TableVersion::Current;
+        if let CatalogObject::Table(versions) = &object
+            && let Some(hash) = versions.find_uuid_hash()
+            && (is_current || matches!(&name.version, TableVersion::Named(it) if it == "main"))
+        {
+            self.current_reads.lock().insert((hash, is_current.then(|| name.to_string())));
+        }
         let mut table = match object {
             CatalogObject::Table(versions) => versions.load_table(&name.version).await?,
             CatalogObject::View(_) if has_row_identities => return Err(report_other_kind()),

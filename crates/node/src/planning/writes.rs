@@ -130,7 +130,11 @@ impl QueryPlanner {
         if let Some(changes) = session.get_batched_changes() {
             *tables.changed_snapshots.lock() = changes.read_snapshots.clone();
         }
-        let (plan, schema) = prepared.create_plan(rows, &tables.changed_snapshots.lock())?;
+        let (plan, schema) = prepared.create_plan(
+            rows,
+            &tables.changed_snapshots.lock(),
+            &tables.current_reads.lock(),
+        )?;
         Ok((PlannedQuery { plan, schema }, Some(prepared.create_marker())))
     }
 

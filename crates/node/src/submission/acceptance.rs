@@ -100,7 +100,7 @@ impl NodeService {
             // Its plan names the directory that the cancellation has emptied, so it cannot run again.
             let message = "the write stalled, and its idempotency_key now belongs to a later \
                            submission: repeat the request to get that one";
-            return Err(Error::new(ErrorKind::WriteConflict, message));
+            return Err(Error::new(ErrorKind::UnknownOutcome, message));
         }
         let reservation = self.control.start_planning(request).await?;
         self.submit_planned(&mut planned, key.as_mut(), reservation).await

@@ -33,8 +33,12 @@ impl TokenKey {
 
 #[async_trait]
 impl PollingService for NodeService {
-    fn allocate_query_id(&self) -> (QueryId, Duration) {
-        (self.create_query_id(), self.result_retention)
+    fn allocate_query_id(&self, is_write: bool) -> (QueryId, Duration) {
+        let query_id = self.create_query_id();
+        (
+            if is_write { shoal_ledger::create_write_id(query_id) } else { query_id },
+            self.result_retention,
+        )
     }
 
     fn get_node_id(&self) -> NodeId {

@@ -131,7 +131,8 @@ impl QueryService for NodeService {
                 }
             }
         };
-        self.control.fail_when_isolated(request).await
+        let status = self.control.fail_when_isolated(request).await;
+        status.map_err(|error| self.pending_writes.convert_error(user, query_id, error))
     }
 
     async fn wait_for_result(&self, user: &str, query_id: QueryId) -> Result<GuardedResult> {
@@ -336,20 +337,11 @@ impl NodeService {
             return self.admit_and_plan(request, query_id, is_forwarded, None).await;
         };
         let hash = hash_idempotency_key(request.session.get_user(), text);
-        let look_up_key = async || {
-            let lookup =
-                self.store_access.observe_ledger(self.ledger.look_up_key(hash).await).await;
-            lookup.map(|(key, lookup)| (key, convert_lookup(lookup).map(Preparation::Existing)))
-        };
-        let key = match look_up_key().await? {
-            (_, Some(existing)) => return Ok(existing),
-            (key, None) => key,
-        };
-        let is_write = request.is_catalog_write();
-        match self.admit_and_plan(request, query_id, is_forwarded, Some(key)).await {
-            // Another request with the key may have run the write meanwhile, and so caused the error.
-            Err(error) if is_write => look_up_key().await?.1.ok_or(error),
-            outcome => outcome,
+        let lookup = self.ledger.look_up_key(hash).await;
+        let (key, lookup) = self.store_access.observe_ledger(lookup).await?;
+        match convert_lookup(lookup) {
+            Some(existing) => Ok(Preparation::Existing(existing)),
+            None => self.admit_and_plan(request, query_id, is_forwarded, Some(key)).await,
         }
     }
 
@@ -375,10 +367,11 @@ impl NodeService {
         };
         // A peer may store this header.
         if planned.submission.header.write.is_some() {
-            let identity =
-                self.store_access.observe_ledger(self.ledger.read_identity().await).await?;
+            let reads =
+                tokio::try_join!(self.ledger.read_identity(), self.ledger.open_write_generation());
+            let (identity, generation) = self.store_access.observe_ledger(reads).await?;
             if let Some(write) = &mut Arc::make_mut(&mut planned.submission.header).write {
-                write.ledger_identity = Some(identity);
+                (write.ledger_identity, write.generation) = (Some(identity), generation);
             }
         }
         Ok(Preparation::Planned(Box::new(planned), key, reservation))
@@ -396,7 +389,7 @@ impl NodeService {
                 let trace = planned.trace.clone();
                 trace.begin_accept_attempt();
                 let outcome = self.accept_query(*planned, key, reservation).await;
-                // The second is the error of a write that has lost its idempotency key.
+                // The second is the error of a write whose idempotency key has got a refusal.
                 if let Err(Error { kind: ErrorKind::Busy | ErrorKind::WriteConflict, .. }) = outcome
                 {
                     trace.record_refused_attempt();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quick_cache::sync::Cache;
 use shoal_core::{Error, ErrorKind, QueryId, Result};
-use shoal_ledger::QueryHeader;
+use shoal_ledger::{QueryHeader, create_write_id, is_write_id, report_unknown_query};
 use shoal_scheduler::Progress;
 use shoal_server::{QueryRequest, report_unknown_outcome};
 use tokio::time::timeout;
@@ -41,7 +41,10 @@ impl PendingWrites {
 
     /// Returns what `user` is told if `error` keeps this node from delivering the outcome of `query_id`.
     pub(crate) fn convert_error(&self, user: &str, query_id: QueryId, error: Error) -> Error {
-        match self.0.contains_key(&(query_id, user.to_owned())) {
+        // The client may have reattached here, and the ledger may be unreadable.
+        let is_reattached =
+            is_write_id(query_id) && error.kind != report_unknown_query(query_id).kind;
+        match is_reattached || self.0.contains_key(&(query_id, user.to_owned())) {
             true => report_unknown_outcome(query_id, &error),
             false => error,
         }
@@ -51,7 +54,7 @@ impl PendingWrites {
 impl NodeService {
     /// Submits a write to a catalog, for every protocol.
     pub(crate) async fn submit_write(&self, request: QueryRequest) -> Result<Progress> {
-        let query_id = self.create_query_id();
+        let query_id = create_write_id(self.create_query_id());
         let key = request.idempotency_key.as_ref();
         let key_hash = key.map(|it| hash_idempotency_key(request.session.get_user(), it));
         let trace = request.trace.clone();
@@ -69,14 +72,14 @@ impl NodeService {
                 Err(_) => Err(report_unknown_outcome(query_id, &error)),
             };
         };
-        if !trace.may_be_accepted() && !error.kind.may_be_node_local() {
+        if error.kind == ErrorKind::UnknownOutcome {
             return Err(error);
         }
         // An abort would become the key's outcome, and so fail the client's repetition too.
-        let lookup = self.limit_resolution(self.ledger.look_up_key(key_hash)).await;
-        match lookup.map(|it| convert_lookup(it.1)) {
-            Ok(Some(progress)) => Ok(progress),
-            Ok(None) if !trace.may_be_accepted() => Err(error),
+        let refusal = self.ledger.refuse_key(key_hash, self.create_query_id());
+        match self.limit_resolution(refusal).await.map(|it| it.map(convert_lookup)) {
+            Ok(Some(Some(progress))) => Ok(progress),
+            Ok(Some(None)) if !trace.may_be_accepted() => Err(error),
             _ => {
                 let message = format!(
                     "it is unknown whether the write has been accepted: repeat the request with the same idempotency_key. The last error was: {error}"

@@ -14,6 +14,7 @@ use reqwest::{Certificate, Method, RequestBuilder, Response, Url, header, redire
 use serde::Deserialize;
 use serde_json::json;
 use shoal_core::{ErrorKind, QueryId};
+use shoal_sql::Statement;
 use tokio::time::sleep;
 use uuid::Uuid;
 
@@ -44,12 +45,15 @@ pub(super) struct Client {
 enum Failure {
     /// The same request may succeed later or at another node.
     Transient(anyhow::Error),
+    /// The same, and this request may have taken effect.
+    Uncertain(anyhow::Error),
     Permanent(anyhow::Error),
 }
 
 impl From<reqwest::Error> for Failure {
     fn from(error: reqwest::Error) -> Self {
-        Self::Transient(error.without_url().into())
+        let create_failure = if error.is_connect() { Self::Transient } else { Self::Uncertain };
+        create_failure(error.without_url().into())
     }
 }
 
@@ -96,10 +100,26 @@ impl Client {
         settings: BTreeMap<String, String>,
     ) -> Result<QueryId> {
         let body = json!({"sql": sql, "settings": settings, "idempotency_key": Uuid::new_v4()});
+        // An attempt counts from its start, because the failover may abandon it.
+        let unanswered_count = Cell::new(0);
         let submit = async || {
-            fetch_status(self.create_request(Method::POST, "/v1/queries").json(&body)).await
+            unanswered_count.update(|it| it + 1);
+            let request = self.create_request(Method::POST, "/v1/queries").json(&body);
+            let outcome = fetch_status(request).await;
+            if !matches!(outcome, Err(Failure::Uncertain(_))) {
+                unanswered_count.update(|it| it - 1);
+            }
+            outcome
         };
-        Ok(self.run_with_failover(submit).await?.query_id.parse()?)
+        match self.run_with_failover(submit).await {
+            Ok(status) => Ok(status.query_id.parse()?),
+            Err(error) if unanswered_count.get() > 0 && is_write(sql) => Err(anyhow!(
+                "{error:#}. An attempt may have been accepted, so it is unknown whether the write \
+                 commits: check before you repeat it (SQLSTATE {})",
+                ErrorKind::UnknownOutcome.get_sqlstate()
+            )),
+            Err(error) => Err(error),
+        }
     }
 
     /// Returns the state of the query, which is not `cancelled` if it finished first.
@@ -168,7 +188,9 @@ impl Client {
             let error = match result {
                 Ok(value) => return Ok(value),
                 Err(Failure::Permanent(error)) => return Err(error),
-                Err(Failure::Transient(error)) => error.context(self.get_node_url().to_string()),
+                Err(Failure::Transient(error) | Failure::Uncertain(error)) => {
+                    error.context(self.get_node_url().to_string())
+                }
             };
             failure_count += 1;
             if failure_count == MAX_ROUND_COUNT * node_count {
@@ -208,6 +230,10 @@ impl Client {
     }
 }
 
+fn is_write(sql: &str) -> bool {
+    matches!(shoal_sql::parse(sql).as_deref(), Ok([Statement::Query(it)]) if it.get_write().is_some())
+}
+
 async fn fetch_status(request: RequestBuilder) -> Result<StatusDocument, Failure> {
     Ok(send_request(request).await?.json().await?)
 }
@@ -223,14 +249,25 @@ async fn send_request(request: RequestBuilder) -> Result<Response, Failure> {
     if status.is_success() {
         return Ok(response);
     }
-    let (error, is_transient) = match serde_json::from_slice(&response.bytes().await?) {
+    Err(match serde_json::from_slice(&response.bytes().await?) {
         Ok(ErrorDocument { error: ErrorFields { code, message } }) => {
             let error = anyhow!("{} (SQLSTATE {code})", escape_control_characters(&message));
-            let kind = ErrorKind::from(code);
-            (error, kind.is_transient() || kind == ErrorKind::TooManyConnections)
+            match ErrorKind::from(code) {
+                ErrorKind::UnknownOutcome => Failure::Uncertain(error),
+                kind if kind.is_transient() || kind == ErrorKind::TooManyConnections => {
+                    Failure::Transient(error)
+                }
+                _ => Failure::Permanent(error),
+            }
         }
         // The response is from a load balancer, or from a server that is not a node.
-        Err(_) => (anyhow!("unexpected HTTP status {status}"), status.is_server_error()),
-    };
-    Err(if is_transient { Failure::Transient(error) } else { Failure::Permanent(error) })
+        Err(_) => {
+            let error = anyhow!("unexpected HTTP status {status}");
+            if status.is_server_error() {
+                Failure::Uncertain(error)
+            } else {
+                Failure::Permanent(error)
+            }
+        }
+    })
 }

@@ -102,7 +102,9 @@ impl World {
                 staged: json!({"table-uuid": id.to_string()}),
                 may_exist: false,
             },
-            Some(uuid) if self.random.random_bool(0.1) => Change::Drop { uuid },
+            Some(uuid) if self.random.random_bool(0.1) => {
+                Change::Drop { uuid, expected_fields: Default::default() }
+            }
             Some(uuid) => Change::UpdateTable {
                 uuid,
                 expected_fields: Value::Null,
@@ -117,6 +119,7 @@ impl World {
             plan_id: id,
             directory_url: Some(directory_url.clone()),
             binding: None,
+            generation: None,
             ledger_identity: Some(create_ledger_identity(if is_copied {
                 "other"
             } else {
@@ -254,7 +257,7 @@ impl World {
                     0..=1
                 }
                 // A drop also succeeds if another has removed its table.
-                (Some(Outcome::Succeeded(_)), Some(Change::Drop { uuid })) => {
+                (Some(Outcome::Succeeded(_)), Some(Change::Drop { uuid, .. })) => {
                     usize::from(self.has_table(uuid)) * 2..=1
                 }
                 (Some(Outcome::Succeeded(_)), _) => 1..=1,

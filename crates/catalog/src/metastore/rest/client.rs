@@ -158,13 +158,14 @@ impl RestClient {
         &self,
         method: Method,
         path: &[&str],
+        query: &[(&str, &str)],
         body: Option<&Value>,
     ) -> std::result::Result<Response, CommitError> {
         let url = self.format_url(path).await?;
         // Without a token nothing is sent, so that failure is no uncertain outcome.
         self.tokens.get_token(None).await?;
         let create_request = || {
-            let request = self.client.request(method.clone(), &url);
+            let request = self.client.request(method.clone(), &url).query(query);
             body.into_iter().fold(request, RequestBuilder::json)
         };
         let reply =

@@ -23,6 +23,9 @@ const MAX_REPLY_OVERHEAD_BYTES: u64 = 64 << 10;
 /// With more metadata files in its directory, a creation is searched for in the catalog instead.
 const MAX_COMPARED_FILE_COUNT: usize = 16;
 
+/// Part of the refusal of a drop that would keep the files.
+const PURGE_REQUIREMENT: &str = "with purge";
+
 pub(super) struct RestCommitter {
     pub catalog: Arc<RestCatalog>,
     pub files: MetadataFiles,
@@ -36,7 +39,12 @@ struct CommitReply<'a> {
 
 #[async_trait]
 impl Committer for RestCommitter {
-    async fn load_object(&self, namespace: &str, name: &str) -> Result<Option<StoredObject>> {
+    async fn load_object_below(
+        &self,
+        namespace: &str,
+        name: &str,
+        _: &str,
+    ) -> Result<Option<StoredObject>> {
         let Lookup::Content { kind, url, json, permit: _permit, .. } =
             self.catalog.look_up_object(namespace, name, PreviousLookup::default()).await?
         else {
@@ -93,18 +101,12 @@ impl Committer for RestCommitter {
     }
 
     async fn stage_table(&self, namespace: &str, name: &str, draft: Value) -> Result<Value> {
-        let mut properties = draft["properties"].clone();
-        properties["format-version"] = "2".into();
-        let body = json!({
-            "name": name,
-            "schema": draft["schemas"][0],
-            "partition-spec": draft["partition-specs"][0],
-            "properties": properties,
-            "stage-create": true,
-        });
+        let mut body = format_creation(name, &draft);
+        body["stage-create"] = true.into();
         let path = ["namespaces", &encode_namespace(namespace), "tables"];
         let send = || async {
-            let reply = self.catalog.client.send_change(Method::POST, &path, Some(&body)).await;
+            let reply =
+                self.catalog.client.send_change(Method::POST, &path, &[], Some(&body)).await;
             reply.map_err(CommitError::into_error)
         };
         let response = self.catalog.client.default_policy.send_with_retries(send).await?;
@@ -127,6 +129,9 @@ impl Committer for RestCommitter {
             (is_update, _reply_reservation) = (true, self.files.reserve_text(base).await);
         }
         let (path, body) = match change {
+            CatalogChange::CreateTable { staged, .. } if staged["location"].is_null() => {
+                (vec!["namespaces", &encoded, "tables"], Some(format_creation(name, staged)))
+            }
             CatalogChange::CreateTable { staged, updates } => {
                 let updates = [list_creation_updates(staged), updates].concat();
                 (
@@ -162,8 +167,23 @@ impl Committer for RestCommitter {
                 });
                 (format_path(ObjectKind::View), Some(body))
             }
-            CatalogChange::Drop { base } => (format_path(base.kind), None),
-            CatalogChange::Rename { base, namespace: new_namespace, name: new_name } => {
+            CatalogChange::Drop { base, may_purge } => {
+                let path = format_path(base.kind);
+                let send =
+                    |query| self.catalog.client.send_change(Method::DELETE, &path, query, None);
+                return match send(&[]).await {
+                    // S3 Tables drops a table only together with its files.
+                    Err(CommitError::Refused(error))
+                        if may_purge
+                            && error.kind == ErrorKind::InvalidParameter
+                            && error.message.contains(PURGE_REQUIREMENT) =>
+                    {
+                        send(&[("purgeRequested", "true")]).await.map(drop)
+                    }
+                    reply => reply.map(drop),
+                };
+            }
+            CatalogChange::Rename { base, namespace: new_namespace, name: new_name, .. } => {
                 let body = json!({"source": identify(namespace, name), "destination": identify(new_namespace, new_name)});
                 (vec![get_collection(base.kind), "rename"], Some(body))
             }
@@ -174,7 +194,7 @@ impl Committer for RestCommitter {
             CatalogChange::DropNamespace => (vec!["namespaces", &encoded], None),
         };
         let method = if body.is_some() { Method::POST } else { Method::DELETE };
-        let response = self.catalog.client.send_change(method, &path, body.as_ref()).await?;
+        let response = self.catalog.client.send_change(method, &path, &[], body.as_ref()).await?;
         // The reply to a commit has the new metadata, which that of a faulty proxy lacks.
         if is_update
             && !response
@@ -189,6 +209,17 @@ impl Committer for RestCommitter {
         }
         Ok(())
     }
+}
+
+fn format_creation(name: &str, draft: &Value) -> Value {
+    let mut properties = draft["properties"].clone();
+    properties["format-version"] = "2".into();
+    json!({
+        "name": name,
+        "schema": draft["schemas"][0],
+        "partition-spec": draft["partition-specs"][0],
+        "properties": properties,
+    })
 }
 
 fn get_collection(kind: ObjectKind) -> &'static str {

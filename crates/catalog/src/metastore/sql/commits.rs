@@ -105,12 +105,12 @@ impl PointerStore for SqlCatalog {
         change: CatalogChange<'_>,
     ) -> CommitResult {
         let (sql, parameters) = match change {
-            CatalogChange::Drop { base } => (
+            CatalogChange::Drop { base, .. } => (
                 "DELETE FROM iceberg_tables WHERE catalog_name = $1 AND table_namespace = $2 AND table_name = $3 \
                  AND metadata_location = $4 RETURNING table_name",
                 vec![namespace, name, &base.url],
             ),
-            CatalogChange::Rename { base, namespace: new_namespace, name: new_name } => (
+            CatalogChange::Rename { base, namespace: new_namespace, name: new_name, .. } => (
                 "UPDATE iceberg_tables SET catalog_name = $1, table_namespace = $2, table_name = $3 WHERE catalog_name = $1 \
                  AND table_namespace = $4 AND table_name = $5 AND metadata_location = $6 RETURNING table_name",
                 vec![new_namespace, new_name, namespace, name, &base.url],

@@ -94,6 +94,7 @@ impl ThriftCatalog {
         (namespace, name): (&str, &str),
         base: &StoredObject,
         next: Option<&StoredObject>,
+        write_id: Option<u64>,
         edit: impl FnOnce(&mut Value) -> CommitResult + Send + 'static,
     ) -> CommitResult {
         if base.kind == ObjectKind::View {
@@ -104,9 +105,8 @@ impl ThriftCatalog {
         let (sender, receiver) = oneshot::channel();
         let definition =
             next.map(|it| (it.url.clone(), encode_columns(it), has_new_schema(base, it)));
-        let snapshot_id = next.and_then(|it| it.metadata["current-snapshot-id"].as_u64());
         tokio::spawn(async move {
-            let lock = match catalog.acquire_lock(&namespace, &name, snapshot_id).await {
+            let lock = match catalog.acquire_lock(&namespace, &name, write_id).await {
                 Ok(lock) => lock,
                 Err(error) => return drop(sender.send(Err(error.into()))),
             };
@@ -151,7 +151,7 @@ impl ThriftCatalog {
                 {
                     catalog.release_lock(lock).await;
                 }
-                // The node that then sees the commit announces it, which releases the lock.
+                // The node that then sees the commit releases the lock.
                 let error = Error::new(ErrorKind::Unavailable, "the commit is not yet confirmed");
                 return drop(sender.send(Err(CommitError::Uncertain(error))));
             }
@@ -288,8 +288,8 @@ impl PointerStore for ThriftCatalog {
         Ok(database.map(|it| it.get_field(3).to_text()))
     }
 
-    async fn release_locks(&self, namespace: &str, name: &str, snapshot_id: u64) -> Result<()> {
-        self.release_write_locks(namespace, name, snapshot_id).await
+    async fn release_locks(&self, namespace: &str, name: &str, write_id: u64) -> Result<()> {
+        self.release_write_locks(namespace, name, write_id).await
     }
 
     async fn swap_pointer(
@@ -313,7 +313,8 @@ impl PointerStore for ThriftCatalog {
                 table.set_field(TABLE_PARAMETERS, Value::create_map(entries));
                 Ok(())
             };
-            return self.alter_table((namespace, name), base, Some(next), edit).await;
+            let write_id = next.metadata["current-snapshot-id"].as_u64();
+            return self.alter_table((namespace, name), base, Some(next), write_id, edit).await;
         }
         check_name(name)?;
         let serde = Value::create_struct([(
@@ -346,7 +347,7 @@ impl PointerStore for ThriftCatalog {
     ) -> CommitResult {
         let no = || Value::Bool(false);
         match change {
-            CatalogChange::Rename { base, namespace: new_namespace, name: new_name } => {
+            CatalogChange::Rename { base, namespace: new_namespace, name: new_name, write_id } => {
                 check_name(new_name)?;
                 let [new_namespace, new_name] = [new_namespace, new_name].map(Value::from);
                 let edit = move |table: &mut Value| {
@@ -358,7 +359,7 @@ impl PointerStore for ThriftCatalog {
                     table.set_field(TABLE_NAME, new_name);
                     Ok(())
                 };
-                self.alter_table((namespace, name), base, None, edit).await
+                self.alter_table((namespace, name), base, None, Some(write_id), edit).await
             }
             CatalogChange::Drop { .. } => {
                 let arguments =

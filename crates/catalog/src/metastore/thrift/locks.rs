@@ -1,7 +1,7 @@
 //! The exclusive lock of a table in a Hive metastore.
 //!
 //! The lock of a node that dies stays until `hive.txn.timeout`. Its `agentInfo` names its write, so the node that
-//! takes over commits under that lock, and then releases it. Until then it holds off other writers while the
+//! takes over commits under that lock, and releases it once the write has ended. Until then it holds off other writers while the
 //! lost node's request may be pending.
 
 use std::time::{Duration, Instant};
@@ -43,23 +43,23 @@ impl Lock {
     }
 }
 
-fn format_agent_prefix(snapshot_id: u64) -> String {
-    format!("shoal-{snapshot_id}-")
+fn format_agent_prefix(write_id: u64) -> String {
+    format!("shoal-{write_id}-")
 }
 
 impl ThriftCatalog {
-    /// `snapshot_id` identifies the write, if it adds a snapshot.
+    /// With `write_id`, it may return a lock that another node took for that write.
     pub(super) async fn acquire_lock(
         &self,
         namespace: &str,
         name: &str,
-        snapshot_id: Option<u64>,
+        write_id: Option<u64>,
     ) -> Result<Lock> {
-        let outcome = self.acquire_new_lock(namespace, name, snapshot_id.unwrap_or_default()).await;
+        let outcome = self.acquire_new_lock(namespace, name, write_id.unwrap_or_default()).await;
         if outcome.as_ref().is_err_and(|it| it.kind == ErrorKind::WriteConflict)
-            && let Some(snapshot_id) = snapshot_id
+            && let Some(write_id) = write_id
             && let Ok(locks) =
-                self.list_locks(namespace, name, &format_agent_prefix(snapshot_id)).await
+                self.list_locks(namespace, name, &format_agent_prefix(write_id)).await
             && let Some((lock, _)) = locks.into_iter().find(|it| it.1)
         {
             return Ok(Lock { is_inherited: true, ..lock });
@@ -76,10 +76,9 @@ impl ThriftCatalog {
         &self,
         namespace: &str,
         name: &str,
-        snapshot_id: u64,
+        write_id: u64,
     ) -> Result<()> {
-        for (lock, _) in self.list_locks(namespace, name, &format_agent_prefix(snapshot_id)).await?
-        {
+        for (lock, _) in self.list_locks(namespace, name, &format_agent_prefix(write_id)).await? {
             self.release_lock(lock).await;
         }
         Ok(())
@@ -106,13 +105,8 @@ impl ThriftCatalog {
         Ok(locks.filter(has_prefix).map(describe_lock).collect())
     }
 
-    async fn acquire_new_lock(
-        &self,
-        namespace: &str,
-        name: &str,
-        snapshot_id: u64,
-    ) -> Result<Lock> {
-        let agent = format!("{}{}", format_agent_prefix(snapshot_id), Uuid::new_v4());
+    async fn acquire_new_lock(&self, namespace: &str, name: &str, write_id: u64) -> Result<Lock> {
+        let agent = format!("{}{}", format_agent_prefix(write_id), Uuid::new_v4());
         let response = self.request_lock(namespace, name, &agent).await.inspect_err(|_| {
             tokio::spawn(
                 self.clone().release_lost_lock([namespace, name].map(String::from), agent),

@@ -77,7 +77,7 @@ pub(super) async fn post_statement(
         error: Error::new(ErrorKind::ProtocolViolation, rejection.body_text()),
     })?;
     let responder = Responder::new(&*service, &options, &headers).await?;
-    let (query_id, retention) = responder.polling.allocate_query_id();
+    let (query_id, retention) = responder.polling.allocate_query_id(false);
     // The body may have arrived long after the headers.
     authorizer.check_revocation().await?;
     let login = authorizer.get_login();
@@ -111,6 +111,9 @@ async fn open_statement(
     }
     let is_write = write.is_some();
     token.is_write = is_write;
+    if is_write {
+        token.query_id = service.get_polling_service()?.allocate_query_id(true).0;
+    }
     if write.is_some_and(|it| {
         !matches!(
             it.action,
