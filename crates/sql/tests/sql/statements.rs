@@ -201,6 +201,20 @@ async fn function_result_that_exceeds_the_free_memory_is_refused() {
 }
 
 #[tokio::test]
+async fn type_that_grows_with_each_with_query_is_limited() {
+    let create_sql = |value: &str, level_count: usize| {
+        let format_level = |it| format!(", c{} AS (SELECT {value} AS x FROM c{it})", it + 1);
+        let levels = String::from_iter((0..level_count).map(format_level));
+        format!("WITH c0 AS (SELECT id AS x FROM freight.shipments){levels} TABLE c{level_count}")
+    };
+    for (value, level_count) in [("ROW(x, x)", 15), ("ROW(x)", 31), ("ARRAY[x]", 31)] {
+        let result = plan_query(&create_session(), &create_sql(value, level_count), &[]).await;
+        assert_eq!(result.map(drop).unwrap_err().kind, ErrorKind::LimitExceeded, "{value}");
+    }
+    plan_query(&create_session(), &create_sql("ROW(x)", 30), &[]).await.unwrap();
+}
+
+#[tokio::test]
 async fn large_constants_are_not_folded_into_the_plan() {
     let sql = "SELECT repeat('x', 1000000) || status FROM freight.shipments";
     let plan = plan_query(&create_session(), sql, &[]).await.unwrap().plan;

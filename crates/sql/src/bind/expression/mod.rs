@@ -22,13 +22,23 @@ use super::scope::FromItem;
 use super::{Binder, OutputColumn};
 use crate::dialects::Dialect;
 use crate::parse::{COLLATIONS, fold_object_name};
-use crate::types::{Bound, Kind, SqlType, create_unsupported_error, get_element_name};
+use crate::types::{
+    Bound, Kind, SqlType, check_type_size, create_unsupported_error, get_element_name,
+};
 
 const NO_UNIT: CeilFloorKind = CeilFloorKind::DateTimeField(DateTimeField::NoDateTime);
 
 impl Binder<'_> {
     pub(crate) fn bind_expr(&mut self, expr: &Syntax) -> Result<Bound> {
         check_deadline()?;
+        let value = self.bind_dialect_expr(expr)?;
+        if !matches!(expr, Syntax::Identifier(_) | Syntax::CompoundIdentifier(_)) {
+            check_type_size(value.get_type())?;
+        }
+        Ok(value)
+    }
+
+    fn bind_dialect_expr(&mut self, expr: &Syntax) -> Result<Bound> {
         if self.template_arguments.is_some() {
             return self.bind_standard_expr(expr);
         }
