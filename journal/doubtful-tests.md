@@ -161,3 +161,33 @@ A tester (a model) who wrote none of the changes read each change to an existing
 | `test_planning_timeout.py` | 2 s to overrun, instead of 5 s | Stricter | |
 | `test_predictions.py`, `test_incremental_queries.py` | Each query is checked, and two nodes are back | Stricter. The wait for a count of runs is now `>=`, followed by an upper bound | |
 | Removed expected failures in `test_degraded_ledger.py`, `test_full_store.py`, `test_ledger_copies.py`, `test_node_local_faults.py`, `test_costs.py`, `test_known_limits.py`, `test_vended_credentials.py`, `test_hive.py`, `test_transactions.py`, `test_char_columns.py`, `test_trino_rules.py` and the dialect's tests | They are ordinary tests, or cases of `rare_forms.slt` | Yes, with the same assertions or more | |
+
+## Tests that failed now and then
+
+A model repeated the tests that had changed since `0c65275e`, on a debug build and a busy machine, and logged the operands of each bound. Nobody else has reviewed its changes.
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_large_parameters_take_turns`, in 1 of 8 runs | [The product](bugs/crash-3-parameter-copies.md) | None to the test |
+| `test_cancelled_drop_does_not_apply_after_a_rollback`, in its first run | The store applied a killed node's `DELETE` while the test deleted the ledger | The proxy is cut first. `kill_node` waits for the exit, and two other tests copy a live ledger with `copy_ledger` |
+| `test_reload_during_a_write_leaves_its_outcome` | Slow ledger writes withdrew its node, which forwarded the statement past the proxy that held the upload. Delaying them gave the same symptom. A file of the query log could also pass for that upload | It holds the table's uploads at both nodes, and they have `--disable=avoidance`. The assertions are the same |
+| `test_clients_that_wait_for_a_transfer_hold_no_rows` | Not reproduced. It measured at a fixed time, when a slow node still has results in transit: the growth was 95 to 114 MiB, and up to 163 on two shared cores | It waits for all 350 queries, and then for the same bound while every client still waits. With the manifest kept, it fails. [A burst is an open bug](bugs/crash-21-burst-of-reattaching-clients.md) |
+| Each LDAP test, by reading | Its two ports were drawn independently from 500 | `find_free_port` leaves a port in `TIME_WAIT`, so Linux assigns it to nobody else. All the tests' servers use it |
+| `silent_or_slow_zone_delays_the_others_no_more_than_a_dead_one` | It is deterministic: three runs of each fault printed the same report. But it passes by its seed. Of seeds 1 to 8, slow links miss its ratio of 1.15 on two, with 2.1 and 1.9 s against 1.0 s, and a silent zone on two | None. All stay within the objective. A change to any message's size can fail it |
+
+## Removed expected failures, and other changes since `1ef05d79`
+
+The reviewer is a model that wrote none of the changes. It wrote the two replacements, which nobody else has checked.
+
+| Change | Verdict |
+|---|---|
+| Seven expected failures left `load/known_bugs.rs` | As strict. All are tests, with the same arguments, seeds and bounds. Four also require a share of answers, and one that the heavy panel is answered |
+| The load simulator now reports each query's planning time, and counts small transfers on a busy link | Sound: a node does both. No existing workload changed |
+| Two quadratic joins and two cases of `NOT IN` left `test_known_query_bugs.py` | As strict: `test_join_growth.py` has both joins with their sizes and the timeout of 2 s. The keys of `NOT IN` are smaller, as reviewed above |
+| `crates/simulator/src/writes` | Stricter: repeated requests, copied ledgers, unaccepted plans and deleted manifests are new, and no check is gone. One write in twenty now belongs to a copied ledger and must not commit, which leaves that many fewer ordinary ones |
+| `shoal_careless` | As strict: `--scale` adds statements, and the nodes allow writes. No bound, query or table of the former run changed |
+| `test_backup_that_was_unavailable_receives_an_unchanged_state` | Sound, and unchanged. Without its fix it failed in both runs. It cannot assert that a transfer was missed, because a backup that resumes in time or has left the members misses none |
+| `test_node_with_waiting_clients_survives_its_isolation` | Weak: it ignored its waiters. All 600 must now get `58030` in each round. It fails on `1ef05d79` |
+| `test_request_that_waited_for_the_start_has_the_current_grants` | Weak: it needed a race of milliseconds. A FIFO now holds the node's second read of its configuration. Without its fix, it failed in both runs of a debug build |
+| `test_array_of_more_parts_than_fit_in_memory_is_refused` accepts the memory guard's `53200` | As strict. Both errors are valid, a test with a fixed amount of free memory requires the function's own, and the node's peak, threads and next answer are new checks |
+| `test_frame_does_not_hold_its_partition` read a plan | Stricter: `test_range_frames.py` runs five such frames beyond the query's memory |

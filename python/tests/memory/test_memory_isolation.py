@@ -1,6 +1,7 @@
 """Oversized queries and many clients neither take a node past its memory limit nor fail others."""
 
 import random
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -13,9 +14,10 @@ import pytest
 from memory.test_memory_limits import MIB, PREFIX, create_texts, read_peak_bytes
 from memory.test_request_memory import measure_memory_mib
 from support.local_nodes import LocalNodes, connect_postgres, run_query, submit_query
-from support.nodes import wait_until
+from support.nodes import get_metric, wait_until
 
 LIMIT_MIB = 512
+SUCCEEDED_QUERIES = 'shoal_queries_finished_total{class="analyst",state="succeeded"}'
 WIDE_ROWS = "SELECT n, repeat('x', 1000) || n FROM generate_series(1, {}) t (n)"
 # Writes beyond the first 100 kB of a file fail, as on a full disk.
 FULL_DISK_PREFIX = ["env", "--ignore-signal=XFSZ", *PREFIX, "--fsize=100000"]
@@ -118,23 +120,25 @@ def test_clients_that_wait_for_a_transfer_hold_no_rows(cluster):
     node = cluster.start_node()
     connections = [connect_postgres(node) for _ in range(350)]
     run_query(node, WIDE_ROWS.format(850))
-    baseline_mib, release_time = measure_memory_mib(node), time.monotonic() + 7
+    baseline_mib, may_continue = measure_memory_mib(node), threading.Event()
 
     def read_cursor(index: int) -> int:
         time.sleep(index / 70)
         with connections[index] as connection:
             rows = WIDE_ROWS.format(850)
             connection.execute(f"BEGIN; DECLARE c CURSOR FOR {rows}; FETCH 10 FROM c")
-            time.sleep(max(0, release_time - time.monotonic()))
+            may_continue.wait()
             return connection.execute("FETCH ALL FROM c").rowcount
 
-    with ThreadPoolExecutor(len(connections)) as pool:
+    with ThreadPoolExecutor(len(connections)) as pool, ExitStack() as stack:
+        stack.callback(may_continue.set)
         row_counts = pool.map(read_cursor, range(len(connections)))
-        time.sleep(max(0, release_time - time.monotonic() - 0.5))
-        growth_mib = measure_memory_mib(node) - baseline_mib
+        wait_until(lambda: get_metric(node, SUCCEEDED_QUERIES) > len(connections))
+        # On a busy machine, many results may still be on their way to their connections.
+        wait_until(lambda: measure_memory_mib(node) - baseline_mib < 200)
 
-    assert set(row_counts) == {840}
-    assert growth_mib < 200
+    # So all clients were still waiting when the memory was measured.
+    assert list(row_counts) == [840] * len(connections)
 
 
 def test_concurrent_plans_of_many_files_stay_within_the_memory_limit(cluster):

@@ -13,7 +13,7 @@ import requests
 
 from support.http_mocks import run_s3_proxy
 from support.local_nodes import PASSWORD, LocalNodes, call_api, run_query, submit_query
-from support.nodes import get_metric, wait_until
+from support.nodes import get_metric, kill_node, wait_until
 from support.slow_clients import ENDLESS_QUERY, abandon_postgres_query, abandon_request
 
 STATES = ["succeeded", "failed", "cancelled", "refused", "rejected", "abandoned"]
@@ -122,6 +122,25 @@ def test_abandoned_query_is_not_counted_again_after_a_takeover(binary_directory,
 
         wait_until(lambda: any(row[0] == "cancelled" for row in list_dashboard_rows(successor)))
         # The counter may be incremented after the row is visible.
+        time.sleep(1)
+        assert not count_dashboards(successor)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only histories have the abandonment")
+def test_abandoned_query_is_not_counted_again_after_all_nodes_crashed(binary_directory, tmp_path):
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        driver = nodes.start_node()
+        path = f"/v1/queries/{submit_query(driver, ENDLESS_QUERY, 'dashboard')}"
+        abandon_request(driver, f"{path}/result", 1)
+        wait_until(lambda: count_dashboards(driver) == {"abandoned": 1})
+
+        kill_node(driver)
+        successor = nodes.start_node()
+        wait_until(lambda: get_metric(successor, "shoal_takeovers_total"))
+        requests.delete(f"http://{successor['http']}{path}", auth=("dashboard", PASSWORD))
+
+        wait_until(lambda: get_metric(successor, r"shoal_queries_finished_total\S*"))
+        # The two counters are not incremented at once.
         time.sleep(1)
         assert not count_dashboards(successor)
 

@@ -564,3 +564,16 @@ def test_panel_with_an_age_computes_only_the_changed_rows(wallboard):
     refresh_panel()
     assert wallboard.sum_metric(ANSWERS) == answer_count + 1
     assert wallboard.sum_metric(COMPUTED_ROWS) - row_count < LARGE_ROW_COUNT / 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a state over 16 MiB has no replica")
+def test_backup_continues_from_a_large_state(wallboard):
+    panel = f"SELECT count(DISTINCT lpad(id::text, 400)) {FACTS}"
+    wallboard.steps = (1,)
+    assert wallboard.measure_refresh(panel, COMPUTED_ROWS) > LARGE_ROW_COUNT / 2
+    wallboard.nodes.sort(key=lambda it: get_metric(it[0], COMPUTED_ROWS))
+    deadline = time.monotonic() + 4
+    wait_until(lambda: wallboard.sum_metric(REPLICAS) or time.monotonic() > deadline)
+    wallboard.nodes.pop()[1].close()
+    wait_until(lambda: wallboard.sum_metric("shoal_cluster_members") == 1)
+    assert 0 < wallboard.measure_refresh(panel, COMPUTED_ROWS) < LARGE_ROW_COUNT / 20

@@ -2,6 +2,7 @@
 
 use super::admission_tests::SHIPPERS;
 use super::tests::run_arguments;
+use super::workload::LOOKUP_TEMPLATE;
 
 const THREE_ZONES: &str = "--workload target --nodes 6 --zones 3 --link-megabytes 200 \
     --share-loads --warm-up 20 --duration 10";
@@ -32,4 +33,14 @@ fn large_shipper_gets_half_of_its_share_at_ten_times_the_capacity() {
         20 * report.count_heavy_answers() >= offered_count,
         "the heavy panel is starved: {report}"
     );
+}
+
+#[test]
+#[should_panic(expected = "lookups are refused")]
+fn lookups_are_answered_in_an_overload_of_96_threads_by_panels_that_became_costlier() {
+    let report = run_arguments(
+        "--workload shippers --nodes 24 --zones 3 --link-megabytes 500 --share-loads --warm-up 8 \
+         --duration 6 --load 4 --driver-millis 20 --cost-factor 4",
+    );
+    assert!(report.compute_refused_share(LOOKUP_TEMPLATE) < 0.01, "lookups are refused: {report}");
 }
