@@ -10,3 +10,5 @@
 But a directory that was lost then became empty too, with Spark's next commit to the table. That is a silent wrong answer, which is worse than this error.
 
 **Tests.** `test_partition_that_spark_overwrote_without_rows_is_empty` is expected to fail. `test_lost_partition_stays_an_error_after_another_commit` guards against that fix.
+
+**No other fix exists.** After an overwrite without rows, and after the loss of the directory and any later commit, the metastore and the table's files are the same. Only the directories' times can differ, which the undone fix used.

@@ -23,6 +23,7 @@ download: one stalled client would block all others.
 text exceeds 8 MiB is read again for each page, and a node of an earlier build rejects the `nextUri` within such a part. A Parquet download has no page index, and its
 row groups can be smaller. A PostgreSQL client's cancel takes effect only between rows. A row of 2 GiB, whose length used to wrap around, is `54000`.
 
-**Open.** Flight copies one large row about three times, because a row must be one message.
+**Open.** Flight copies one large row about three times, because a row must be one message. The quota of transfers charges two to three times a result's largest file for it.
+A quota for the remaining copies was considered and not built: its holder waits for its client, so one stalled reader would make other large rows fail as busy.
 
 **Tests.** `python/tests/memory/test_encoding_memory.py`.

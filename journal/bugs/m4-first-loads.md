@@ -9,3 +9,5 @@
 **Test.** `test_first_load_continues_after_its_query_has_timed_out`.
 
 **Cost.** A cancelled query's first load uses CPU time and memory until it ends. [Later loads](m4-table-loads.md) now continue too.
+
+**Open.** So a cancelled query's load keeps a thread. Stopping it would bring this bug back: a table whose load takes longer than its queries' timeout would never load.

@@ -74,11 +74,10 @@ pub(crate) async fn broadcast_epochs(damaged_files: Arc<DamagedFiles>, cluster: 
 
 /// Serves a request of [`broadcast_epochs`].
 pub(crate) fn receive_epochs(scan: &ScanContext, body: &[u8]) -> Result<Bytes> {
-    let (epochs, rest) = postcard::take_from_bytes(body).map_err(|error| {
+    let (epochs, locations) = postcard::from_bytes(body).map_err(|error| {
         Error::new(ErrorKind::ProtocolViolation, format!("malformed file epochs: {error}"))
     })?;
-    // During an upgrade, a peer may send only the epochs.
-    scan.merge_locations(postcard::from_bytes(rest).unwrap_or_default());
+    scan.merge_locations(locations);
     scan.merge_epochs(epochs);
     Ok(Bytes::new())
 }
