@@ -18,4 +18,9 @@ The margin is thin, because the retained columns and the disk cache's queue are 
 
 **Later.** When the table cache has nothing more to give, the memory guard now divides the scans' load limit by eight, which also bounds the retained columns and the disk cache's queue.
 At 512 MiB, with row groups of 400,000 to 1,000,000 rows and 8 threads on 4 cores, an unoptimised build peaked at 333 to 364 MiB in 13 runs, against 371 to 435 MiB before. The guard stops a query at 440 MiB.
-Neither build failed in these runs, so no test shows the bug or its absence, and it stays listed.
+Neither build failed in these runs, so no test showed the bug or its absence.
+
+**The general cause.** With strings of 400 bytes in row groups of 200 MB, a release build failed a self-join on 8 threads, with or without `--cache-dir`, and finished it on one. Every attempt holds memory that no budget counts, and the guard stopped the query for their sum.
+The guard now first interrupts a query that has several active attempts, which then start again one at a time (`attempt/concurrency.rs`). Only if that is not enough does it stop the query.
+Such a query loses its running batches and keeps one thread on that node. One that cannot fit fails up to 5 s later. `test_attempts_that_exceed_the_node_together_run_in_turn` failed before.
+The debug build finished that self-join, but no release build with the fix was run.

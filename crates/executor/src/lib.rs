@@ -300,6 +300,12 @@ impl Executor {
         self.store.list_accounts()
     }
 
+    /// Makes the attempts of a query start again one at a time, if several are running. Returns whether
+    /// it is about to free memory in that way.
+    pub fn serialize_attempts(&self, query_id: QueryId) -> bool {
+        self.store.get_query(query_id).is_some_and(|it| it.concurrency.serialize_attempts())
+    }
+
     /// Returns the account of each released query that still has work or charges.
     pub fn list_released_accounts(&self) -> Vec<Arc<QueryAccount>> {
         self.store.list_released_accounts()

@@ -9,9 +9,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use shoal_core::{AttemptId, Fingerprint, QueryAccount, QueryId, StageIndex, WorkloadClass};
-use tokio::sync::{OnceCell, RwLock, Semaphore};
+use tokio::sync::{OnceCell, Semaphore};
 
 use crate::ExecutorOptions;
+use crate::attempt::concurrency::AttemptConcurrency;
 use crate::attempt::stage::PreparedStage;
 use crate::memory::{NodeMemory, QueryMemory};
 use crate::operators::pacing::BatchSizes;
@@ -62,7 +63,7 @@ impl QueryStore {
                 memory,
                 spill_file,
                 has_exhausted_memory,
-                attempt_lock: RwLock::default(),
+                concurrency: AttemptConcurrency::default(),
                 share,
                 batch_sizes,
                 outputs,
@@ -131,8 +132,7 @@ pub(crate) struct QueryEntry {
     pub(crate) spill_file: Arc<SpillFile>,
     /// Whether an attempt of the query has been refused memory that it could not do without.
     pub(crate) has_exhausted_memory: AtomicBool,
-    /// An attempt writes it if it needs all memory of the query, and otherwise reads it.
-    pub(crate) attempt_lock: RwLock<()>,
+    pub(crate) concurrency: AttemptConcurrency,
     /// Set by the first attempt.
     pub(crate) share: OnceLock<Arc<QueryShare>>,
     batch_sizes: Mutex<FxHashMap<StageIndex, Arc<BatchSizes>>>,

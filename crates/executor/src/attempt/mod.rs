@@ -1,5 +1,6 @@
 //! Loads the inputs of one attempt, and hands its pipelines to the compute pool.
 
+pub(crate) mod concurrency;
 pub(crate) mod fragments;
 pub(crate) mod pipeline;
 pub(crate) mod planning;
@@ -23,7 +24,7 @@ use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use futures::FutureExt;
 use futures::future::try_join_all;
-use itertools::{Either, Itertools};
+use itertools::Itertools;
 use shoal_core::{
     Assignment, AttemptError, AttemptPhase, ErrorKind, InputMode, InputOutputs, OutputSummary,
     QueryAccount, Resource, StageIndex, TaskIndex,
@@ -104,15 +105,20 @@ impl Attempt<'_> {
         let (mut on_loaded, mut is_alone) = (Some(on_loaded), false);
         loop {
             let phase = self.query.memory.account.enter_phase(AttemptPhase::AwaitingMemory);
-            let _guard = match is_alone {
-                true => Either::Left(self.query.attempt_lock.write().await),
-                false => Either::Right(self.query.attempt_lock.read().await),
-            };
+            let turn = self.query.concurrency.acquire_turn(is_alone).await;
             drop(phase);
             let can_share = !self.query.has_exhausted_memory.load(Relaxed);
             let run =
                 self.run(can_share, is_alone, || on_loaded.take().map_or((), |notify| notify()));
-            let error = match AssertUnwindSafe(run).catch_unwind().await {
+            let outcome = tokio::select! {
+                biased;
+                () = self.query.concurrency.wait_for_interruption(), if turn.is_right() => {
+                    self.input_reservation.free();
+                    continue;
+                }
+                outcome = AssertUnwindSafe(run).catch_unwind() => outcome,
+            };
+            let error = match outcome {
                 Ok(Ok(summary)) => return Ok(summary),
                 Ok(Err(error)) => error,
                 Err(panic) => describe_panic(&*panic),
@@ -170,6 +176,7 @@ impl Attempt<'_> {
                 self.estimate_memory(fragment, &leaves),
             )
             .await;
+        let activity = query.concurrency.activate_attempt();
         phase.set_phase(AttemptPhase::LoadingInput);
         let loading_started_at = std::time::Instant::now();
         let input_bytes = self.measure_inputs(InputMode::Partitioned) as usize;
@@ -213,7 +220,7 @@ impl Attempt<'_> {
             .map(|schema| Uploader::new(executor, assignment.query_id, query, schema));
         let list_states = ListStates::from_plan(&fragment.plan);
         let compute = run_pipelines(pipelines, list_states, context, writer, uploader);
-        let compute = AssertUnwindSafe(compute).catch_unwind();
+        let compute = AssertUnwindSafe(compute).catch_unwind().inspect(|_| drop(activity));
         #[cfg(feature = "stragglers")]
         let compute = crate::attempt::stragglers::inject_straggler(assignment.attempt_id, compute);
         let compute = record_task_cpu_time(assignment, attempts.clone().run_attempt(compute));

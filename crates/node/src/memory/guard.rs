@@ -243,7 +243,8 @@ impl MemoryGuard {
         );
     }
 
-    /// Stops the running query that holds the most memory, if that exceeds `threshold_bytes`.
+    /// Stops the running query that holds the most memory, if that exceeds `threshold_bytes`. One with
+    /// several attempts first gets to run them in turn.
     fn stop_largest_query(
         &self,
         executor: &Executor,
@@ -256,6 +257,7 @@ impl MemoryGuard {
         let largest = running.max_by_key(|&(size_bytes, ..)| size_bytes);
         if let Some((size_bytes, query_id, account)) = largest
             && size_bytes > threshold_bytes
+            && !executor.serialize_attempts(query_id)
         {
             let (size, limit) = (ByteSize(size_bytes), ByteSize(self.limit_bytes));
             let message = format!(
