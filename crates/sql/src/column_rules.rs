@@ -31,6 +31,8 @@ pub enum ColumnRule {
     /// Whether the query of a new table fixes the scale of a `numeric`, as a cast to `numeric(p, s)`
     /// does. No Iceberg table stores this rule.
     FixedScale(bool),
+    /// `json`, which is stored as text.
+    Json,
     /// `jsonb`, which is stored as text. Its binary format begins with a version byte.
     Jsonb,
     /// `varchar`, whose trailing spaces a comparison with `char(n)` ignores.
@@ -58,8 +60,8 @@ impl ColumnRule {
                         Kind::Interval | Kind::Time | Kind::Timestamp | Kind::TimestampTz
                     )
             }
-            Self::CharLength(_) => kind == Kind::Text,
-            Self::Jsonb | Self::Varchar => kind == Kind::Text && !field.data_type().is_nested(),
+            Self::CharLength(_) | Self::Json | Self::Jsonb => kind == Kind::Text,
+            Self::Varchar => kind == Kind::Text && !field.data_type().is_nested(),
             Self::UnconstrainedNumeric | Self::FixedScale(_) => kind.is_numeric(),
         };
         if is_applicable {
@@ -131,6 +133,7 @@ impl ColumnRule {
                     Self::FixedScale(true)
                 })
             }
+            Name::JSON => Some(Self::Json),
             Name::JSONB => Some(Self::Jsonb),
             Name::Varchar(_) | Name::CharVarying(_) | Name::CharacterVarying(_) => {
                 Some(Self::Varchar)

@@ -210,6 +210,7 @@ def test_computed_column_refuses_a_value_that_it_would_round(connection, pattern
         f"INSERT INTO {name} SELECT * FROM (VALUES (1234567890.5)) s",
         f"INSERT INTO {name} SELECT fixed + 0.5 FROM {name}",
         f"UPDATE {name} SET v = fixed * 1.07",
+        f"UPDATE {name} SET (v, fixed) = (SELECT 1234567890.5, 1)",
         f"MERGE INTO {name} USING (SELECT 1.5 w) s ON true WHEN MATCHED THEN UPDATE SET v = v + w",
     ]:
         with pytest.raises(errors.NumericValueOutOfRange, match='column "v"'):

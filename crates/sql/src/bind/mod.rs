@@ -152,7 +152,11 @@ impl<'a> Binder<'a> {
             let other_rule = column.rule.filter(|it| !matches!(it, ColumnRule::CharLength(_)));
             let is_varchar = column.value.sql_type.modifier == Modifier::Varchar
                 && self.typer.dialect == Dialect::Postgres;
-            column.rule = char_rule.or(is_varchar.then_some(ColumnRule::Varchar)).or(other_rule);
+            let json_rule = column.value.sql_type.derive_json_rule();
+            column.rule = char_rule
+                .or(is_varchar.then_some(ColumnRule::Varchar))
+                .or(json_rule)
+                .or(other_rule);
         }
         let convert = |(mut value, column): (Bound, &OutputColumn)| {
             if is_written {

@@ -11,6 +11,7 @@ use shoal_functions::error::wrap_error;
 
 use super::policy_errors::suppress_errors;
 use super::{Binder, BoundQuery, wrap_parse_error};
+use crate::ColumnRule;
 use crate::convert_error;
 use crate::dialects::Dialect;
 use crate::parse::{deny_policy_table, may_have_subquery};
@@ -56,6 +57,10 @@ impl<'a> Binder<'a> {
                 return Err(wrap_error(ErrorKind::UndefinedColumn, message));
             }
             for index in indexes {
+                // A mask's text need not be JSON.
+                query.columns[index]
+                    .rule
+                    .take_if(|it| matches!(it, ColumnRule::Json | ColumnRule::Jsonb));
                 let char_type = values[index].get_char_type();
                 let char_type = char_type.map(|it| CharType { is_trimmed: false, ..it });
                 values[index] = values[index].clone().with_char_type(char_type);

@@ -29,7 +29,7 @@ use crate::optimize::plans::{
 use crate::parse::{
     ROW_IDENTITY_COLUMNS, find_changed_table, fold_identifier, parse_target_mention,
 };
-use crate::types::{Bound, FIELD_ID_KEY, create_unsupported_error};
+use crate::types::{Bound, FIELD_ID_KEY, ValueOrigin, create_unsupported_error};
 
 /// The clause index of a row that stays as it is.
 const NO_CLAUSE_INDEX: i32 = -1;
@@ -78,7 +78,10 @@ impl Binder<'_> {
     ) -> Result<BoundQuery> {
         // The commit of a batch reads rows that have those columns already.
         if find_changed_table(&tree.body).is_none() {
-            return self.bind_query(tree);
+            let query = self.bind_query(tree)?;
+            let values =
+                query.list_values().into_iter().map(|it| self.typer.format_json_column(it));
+            return self.project_query(query, values.collect::<Result<_>>()?);
         }
         self.bind_with(tree.with.as_ref(), |binder| {
             binder.run_in_scope(Clause::From, |binder| binder.bind_changes(&tree.body, fields))
@@ -156,6 +159,7 @@ impl Binder<'_> {
         };
         let old_values = field_ids.into_iter().zip(item.columns.iter().map(|it| it.value.clone()));
         let old_values = old_values.collect();
+        self.parse_json_columns(&mut item.columns)?;
         Ok(Target { relation, path: path.value, position: position.value, old_values })
     }
 
@@ -294,7 +298,9 @@ impl Binder<'_> {
         };
         check_count(values.len())?;
         values.into_iter().try_for_each(|value| {
-            let value = self.typer.bind_assignment(value, changes.take_field()?)?;
+            let field = changes.take_field()?;
+            let value = self.typer.fit_numeric_scale(value, ValueOrigin::Computed, field)?;
+            let value = self.typer.bind_assignment(value, field)?;
             changes.values.push(changes.apply_guard(value));
             Ok(())
         })

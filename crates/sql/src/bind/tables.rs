@@ -39,6 +39,7 @@ impl Binder<'_> {
         let name = alias.map_or_else(|| mention.name.clone(), |alias| fold_identifier(&alias.name));
         let mut relation = self.create_relation(query, Some(&name), None)?;
         let item = &mut relation.items[0];
+        self.parse_json_columns(&mut item.columns)?;
         if let Some(mapping) = self.sources.mappings.get(&mention.reference) {
             self.restore_original_columns(item, mapping)?;
         }
@@ -52,6 +53,16 @@ impl Binder<'_> {
             item.namespace = self.sources.namespaces.get(&mention.reference).cloned();
         }
         Ok(relation)
+    }
+
+    /// Gives a table's `columns` their declared JSON types. A policy passes on the text, for any dialect.
+    pub(super) fn parse_json_columns(&self, columns: &mut [OutputColumn]) -> Result<()> {
+        if self.typer.dialect == Dialect::Postgres && !self.is_in_policy {
+            for column in columns {
+                column.value = self.typer.parse_json_column(column.value.clone(), column.rule)?;
+            }
+        }
+        Ok(())
     }
 
     /// Trino's tables have columns in lower case. A view or a query's result keeps their spelling.

@@ -7,16 +7,17 @@ use datafusion::common::Result;
 use datafusion::logical_expr::{Expr, lit};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
-use shoal_functions::characters;
 use shoal_functions::error::wrap_error;
 use shoal_functions::trino::types::TYPE_KEY;
+use shoal_functions::{characters, json};
 
 use super::arrays::map_elements;
 use super::common_type::contains_type;
 use super::trino::TrinoType;
 use super::type_names::round_fraction;
 use super::{
-    Bound, JSON, Kind, NUMERIC, SqlType, TEXT, Typer, call_kernel, check_field_names, has_no_names,
+    Bound, JSON, JSONB, Kind, NUMERIC, SqlType, TEXT, Typer, call_kernel, check_field_names,
+    has_no_names,
 };
 use crate::ColumnRule;
 use crate::dialects::Dialect;
@@ -26,8 +27,27 @@ impl Typer {
     pub(crate) fn bind_assignment(&self, value: Bound, column: &Field) -> Result<Bound> {
         let value = self.convert_for_column(value, column)?;
         match ColumnRule::from_field(column) {
-            Some(rule) => apply_rule(value, rule, column.name()),
+            Some(rule) => self.apply_rule(value, rule, column.name()),
             None => Ok(value),
+        }
+    }
+
+    fn apply_rule(&self, value: Bound, rule: ColumnRule, column_name: &str) -> Result<Bound> {
+        match rule {
+            _ if value.sql_type.get_element_type().is_some() => {
+                map_elements(value, |element| self.apply_rule(element, rule, column_name))
+            }
+            ColumnRule::TimePrecision(precision) => round_fraction(value, precision),
+            ColumnRule::CharLength(length @ 1..) => {
+                let arguments = [value.expr, lit(length.to_string()), lit(column_name)];
+                call_kernel(characters::CHECK_LENGTH, arguments, &TEXT)
+            }
+            ColumnRule::Json => call_kernel(json::VALIDATE, [value.expr], &TEXT),
+            ColumnRule::Jsonb => self.convert_to_text(self.convert_operand(value, JSONB)?),
+            ColumnRule::CharLength(0)
+            | ColumnRule::UnconstrainedNumeric
+            | ColumnRule::FixedScale(_)
+            | ColumnRule::Varchar => Ok(value),
         }
     }
 
@@ -125,24 +145,6 @@ fn create_mismatch_error(
     let name = column.name();
     let message = format!("column {name:?} is of type {target}, but its value is of type {source}");
     wrap_error(ErrorKind::TypeMismatch, message)
-}
-
-fn apply_rule(value: Bound, rule: ColumnRule, column_name: &str) -> Result<Bound> {
-    match rule {
-        _ if value.sql_type.get_element_type().is_some() => {
-            map_elements(value, |element| apply_rule(element, rule, column_name))
-        }
-        ColumnRule::TimePrecision(precision) => round_fraction(value, precision),
-        ColumnRule::CharLength(length @ 1..) => {
-            let arguments = [value.expr, lit(length.to_string()), lit(column_name)];
-            call_kernel(characters::CHECK_LENGTH, arguments, &TEXT)
-        }
-        ColumnRule::CharLength(0)
-        | ColumnRule::UnconstrainedNumeric
-        | ColumnRule::FixedScale(_)
-        | ColumnRule::Jsonb
-        | ColumnRule::Varchar => Ok(value),
-    }
 }
 
 /// Gives each struct in `target` the field order of its counterpart in `source`, if both have the same names.

@@ -173,7 +173,7 @@ impl Typer {
 
     /// Converts `value` to text, unless it has another type. `construct` names its use in errors.
     pub(crate) fn expect_text(&self, construct: &str, value: Bound) -> Result<Expr> {
-        match value.get_kind().is_textual() {
+        match value.is_textual() {
             true => Ok(self.convert_to_text(value)?.expr),
             false => Err(create_signature_error(construct, [&value])),
         }

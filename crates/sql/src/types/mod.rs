@@ -19,6 +19,7 @@ mod datetime;
 mod dialect_casts;
 mod function_table;
 mod json;
+mod json_columns;
 pub(crate) mod keys;
 mod literals;
 mod math;

@@ -121,11 +121,11 @@ impl Typer {
             "array" => kind == Kind::Array,
             "int" => kind == Kind::Integer,
             "float" => return kind == Kind::Float,
-            "printable" => kind.is_textual() || kind.is_number() || kind.is_temporal(),
+            "printable" => value.is_textual() || kind.is_number() || kind.is_temporal(),
             "number" | "float8" => kind.is_number(),
             "datetime" | "timestamp" | "timestamptz" => kind.is_datetime(),
             "interval" => matches!(kind, Kind::Interval | Kind::Time),
-            "text" => kind.is_textual(),
+            "text" => value.is_textual(),
             "json" | "jsonb" => kind.is_textual() || kind >= Kind::Json,
             _ => find_concrete_type(type_name).is_some_and(|it| it.kind == kind),
         };

@@ -131,6 +131,8 @@ pub(crate) enum Modifier {
     /// Text from the path of a Parquet directory. The values decide the type of such a column, so it
     /// converts implicitly: a new `month=01` must not make `month = 12` an error.
     PartitionValue,
+    /// A table's `jsonb` column. The catalog reports it as text, so functions of text accept it.
+    StoredJsonb,
     /// JSON from Trino's functions, which a cast reads as a scalar.
     TrinoJson,
     /// The type that an earlier use gave to the parameter with this index.
