@@ -70,3 +70,13 @@ def test_char_array_matches_a_padded_value(binary_directory, tmp_path, dialect, 
             connection.execute(f"SET shoal.dialect = '{dialect}'")
             row = connection.execute(f"SELECT {', '.join(conditions)} FROM db.t").fetchone()
     assert dict(zip(conditions, row, strict=True)) == dict.fromkeys(conditions, True)
+
+
+def test_new_table_keeps_the_spaces_of_appended_text(binary_directory, tmp_path):
+    metadata = {"__CHAR_VARCHAR_TYPE_STRING": "array<char(4)>"}
+    schema = pa.schema([pa.field("codes", pa.list_(pa.string()), metadata=metadata)])
+    with LocalNodes(binary_directory, tmp_path) as nodes:
+        write_deltalake(tmp_path / "warehouse/db/t", pa.table([[["a   "]]], schema))
+        with connect_postgres(nodes.start_node()) as connection:
+            connection.execute("CREATE TEMP TABLE u AS SELECT codes || 'b '::text FROM db.t")
+            assert connection.execute("TABLE u").fetchall() == [(["a", "b "],)]

@@ -97,10 +97,11 @@ impl CharType {
         }
     }
 
-    /// Returns the rule of a new table's column of this type. A foreign one becomes `text`.
+    /// Returns the rule of a new table's column of this type. A foreign one becomes `text`, unless it was
+    /// combined with text, whose trailing spaces must be stored.
     pub(crate) fn derive_column_rule(self) -> Option<ColumnRule> {
         let length = self.length.filter(|_| self.has_typmod).unwrap_or_default();
-        (!self.is_foreign).then_some(ColumnRule::CharLength(length))
+        (!self.is_foreign || !self.is_trimmed).then_some(ColumnRule::CharLength(length))
     }
 }
 
