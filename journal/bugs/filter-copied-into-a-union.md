@@ -6,6 +6,8 @@
 
 **Fix.** The copies may have 500,000 nodes in all, counting nested unions. The smallest conditions move, and the others stay above the union. Five shapes of the tester's then peaked at 253 to 413 MiB of 1,024 (debug build).
 
-**Cost.** A condition that stays prunes no files. That takes, for example, a list of 20,000 values over 26 operands.
+A second tester found that a packed `IN` list counted as one node, so 40,000 strings over 100 operands failed with `53200`. It now counts by its size.
 
-**Test.** `test_long_filter_is_not_copied_into_each_operand_of_a_union` in `python/tests/memory/test_memory_limits.py`.
+**Cost.** A condition that stays prunes no files. That takes, for example, a list of 20,000 strings over 23 operands.
+
+**Test.** `test_long_filter_is_not_copied_into_each_operand_of_a_union` and the next test in `python/tests/memory/test_memory_limits.py`.

@@ -206,12 +206,21 @@ def test_long_filter_is_not_copied_into_each_operand_of_a_union(cluster):
     assert read_peak_bytes(node) < 512 * MIB
 
 
+def test_long_in_list_is_not_copied_into_each_operand_of_a_union(cluster):
+    cluster.write_table("db.t", {"code": [str(it) for it in range(100)]})
+    union = " UNION ALL ".join(["SELECT code FROM db.t"] * 100)
+    values = ",".join(f"'{2 * it}'" for it in range(40_000))
+    sql = f"SELECT count(*) FROM ({union}) WHERE code IN ({values})"
+
+    assert run_query(start_node(cluster), sql) == [(5000,)]
+
+
 def test_attempts_that_exceed_the_node_together_run_in_turn(cluster):
-    # Each file has one row whose tree takes about 100 MB, which no budget counts.
-    cluster.write_table("db.t", {"n": np.arange(600_000)}, file_count=4)
+    # Each file has one row whose tree takes over 50 MB, which no budget counts.
+    cluster.write_table("db.t", {"n": np.arange(600_000)}, file_count=7)
     command = [it for it in cluster.create_command() if it != "--threads=2"]
     cluster.create_command = lambda: [*command, "--threads=8"]
     value = "('[' || repeat('0,', 800000 + n::int) || '0]')::jsonb"
     sql = f"SELECT sum(jsonb_array_length({value})) FROM db.t WHERE n % 600000 = 0 AND n::text > ''"
 
-    assert run_query(start_node(cluster), sql) == [(4 * 800_001,)]
+    assert run_query(start_node(cluster), sql) == [(7 * 800_001,)]

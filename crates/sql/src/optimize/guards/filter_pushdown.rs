@@ -18,6 +18,7 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, Limit, LogicalPlan};
 use itertools::Itertools;
 use shoal_functions::fallibility::{can_expr_fail, is_plain_expr};
+use shoal_functions::value_set::ValueSet;
 
 use super::inferred_conditions::push_down_conditions;
 use super::limits::is_barrier;
@@ -28,6 +29,8 @@ use crate::optimize::plans::{add_filter, any_node};
 const MAX_COPIED_NODE_COUNT: usize = 256;
 /// The most nodes that the copies of a filter's conditions may have in all operands of a union.
 const MAX_UNION_NODE_COUNT: usize = 500_000;
+/// A scan's set takes about this multiple of its encoding, in fragments, decoded and as a hash table.
+const SET_COPY_COUNT: usize = 8;
 
 pub(crate) fn push_down_filter(
     plan: LogicalPlan,
@@ -90,11 +93,18 @@ fn compute_union_node_limit(conditions: &[&Expr], operator: &LogicalPlan) -> Res
     }))
 }
 
-/// A long literal counts as the nodes that would take its memory.
+/// A long literal or a [`ValueSet`] counts as the nodes that would take its memory.
 fn count_nodes(condition: &Expr) -> usize {
     let mut node_count = 0;
     any_node(condition, |node| {
-        node_count += 1 + node.as_literal().map_or(0, |it| it.size() / size_of::<Expr>());
+        let size_bytes = match node {
+            Expr::Literal(value, _) => value.size(),
+            Expr::ScalarFunction(call) => {
+                ValueSet::find(&call.func).map_or(0, |it| SET_COPY_COUNT * it.get_encoding().len())
+            }
+            _ => 0,
+        };
+        node_count += 1 + size_bytes / size_of::<Expr>();
         false
     });
     node_count
