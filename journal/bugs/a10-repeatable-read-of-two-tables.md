@@ -43,3 +43,7 @@ present files, if an earlier table changes. For a Hive table only `REPEATABLE RE
 `test_repeatable_read_hides_a_commit_whose_file_was_written_earlier` is expected to fail.
 
 **Tests.** `tables/test_repeatable_read.py`, `test_repeatable_read_finds_a_further_table_unchanged_or_fails`, and `test_repeatable_read_hides_a_commit_that_was_prepared_earlier` with those after it.
+
+**Renames.** A tester (a model) swapped two tables by renames, and a transaction read the old first and the new second one. A rename changes no file, and so has no time. Nodes now remember each name's UUID.
+A table whose UUID is new to the node is `40001` if an earlier table was replaced, or if one has changed and the node knew another UUID. That costs a lookup of each earlier table for such a table.
+Without either evidence it is still read, because refusing every table that a node has not seen would fail most first transactions (`test_repeatable_read_does_not_read_a_swapped_table`, whose third case is expected to fail).

@@ -43,3 +43,12 @@ A script of row changes in one message no longer keeps its earlier ones after an
 
 **Open.** Glue, Hive and the Hadoop layout have no commit of several tables, so a conflict in the second table leaves the first committed (`test_batch_whose_second_commit_conflicts_changes_nothing` is expected to fail).
 `CREATE`, `DROP` and `RENAME` cannot be undone, so they commit a batch first. So do reads and the statements that `docs/writes.md` lists. Refusing those would fail pipelines that work today.
+
+**Regressions, found by a tester (a model).**
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After a conflict, psycopg raised errors for later batches that had committed | The commit's error followed the last completion, which psycopg cannot handle | If `Sync` follows a statement, the batch commits before its completion (`test_error_of_the_commit_replaces_the_last_completion`) |
+| `DELETE` of no row and `INSERT` failed with `40001` beside other inserts | The batch committed as a `DELETE` | With an empty log it commits as an `INSERT` (`test_batch_that_only_inserts_rows_does_not_conflict`) |
+| Twenty one-row `MERGE` statements on 4 million rows took 44.5 s instead of 2.7 s, on a busy machine | The union with the added rows keeps a join's filter from the scan, so the whole table is shuffled | Above 100,000 rows such a statement commits the batch and runs by itself, so the first bug remains there (`test_failed_batch_of_merges_into_a_large_table_changes_nothing` is expected to fail). Passing the filter through the union was not attempted |
+| A large `UPDATE` after a small statement is `54000` under `limits.result_size` | Only a table's first statement falls back to running alone | Any statement falls back after `54000`. If it then fails by itself too, the earlier ones have committed, and the error says so |

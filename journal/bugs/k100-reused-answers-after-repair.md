@@ -21,6 +21,7 @@ The fragment cache and the states of other tables are kept. This was not measure
 **Cause.** A restoration starts no epoch, so a value that was read between the file's last `XX001` and its restoration stayed cached under the current epoch.
 
 **Fix.** Nodes also exchange the table and the URL of a damaged file. Each query of that table sends a `HEAD` for it, and the entity tag and the time enter the file's generation and the table's digest.
+On a local disk so does its `ctime`: a tester (a model) found that `cp -p` changes nothing else.
 Never caching such a file again was rejected, because that would end all sharing for its table until a restart.
 
 **Cost.** One `HEAD` for each damaged file in each query of its table, also after the repair, until all nodes that know of it have restarted.

@@ -8,6 +8,7 @@
 //! Wrong values may also be read after the last error. So each query of the file's table asks the store for the
 //! file's *version*, which a restoration changes, and planning adds that to the generation too.
 
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -76,7 +77,10 @@ impl DamagedFiles {
         let check_version = |url: Arc<str>| async move {
             let started_at = Instant::now();
             let hash = match storage.head_optional(&url).await {
-                Ok(object) => compute_hash(object.map(|it| (it.e_tag, it.last_modified))),
+                Ok(object) => {
+                    let change_time = find_change_time(storage, &url).await;
+                    compute_hash((object.map(|it| (it.e_tag, it.last_modified)), change_time))
+                }
                 // Nothing that was cached is used.
                 Err(_) => compute_hash(started_at),
             };
@@ -181,6 +185,13 @@ impl ScanContext {
         });
         *epoch = update(*epoch);
     }
+}
+
+/// Returns the `ctime` of a local file. `cp -p` keeps its inode, its size and its modification time.
+async fn find_change_time(storage: &Storage, url: &str) -> Option<(i64, i64)> {
+    let path = storage.find_local_path(url)?;
+    let metadata = storage.get_runtime().spawn_blocking(|| std::fs::metadata(path));
+    metadata.await.ok()?.ok().map(|it| (it.ctime(), it.ctime_nsec()))
 }
 
 fn hash_url(url: &str) -> u128 {

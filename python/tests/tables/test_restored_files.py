@@ -1,5 +1,6 @@
 """No answer that was computed from a damaged file outlasts the file's restoration."""
 
+import os
 from pathlib import Path
 from uuid import uuid4
 
@@ -80,7 +81,10 @@ def test_value_that_was_read_after_the_error_follows_a_restored_file(
         with pytest.raises(DataCorrupted):
             run_query(node, "SELECT note FROM db.t")
         assert [run_query(node, SQL) for _ in range(4)] == [[(DAMAGED_AMOUNT,)]] * 4
+        # Like `cp -p`, it keeps the inode and the modification time.
+        status = path.stat()
         path.write_bytes(backup)
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
         assert run_query(node, SQL) == [(AMOUNT,)]
 
 

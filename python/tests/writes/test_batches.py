@@ -171,13 +171,64 @@ def test_batch_conflicts_like_one_statement(
     assert list_ids(connection, table) == expected
 
 
-def test_write_that_exceeds_the_temporary_limit_runs_by_itself(cluster, connection, table):
+def test_error_of_the_commit_replaces_the_last_completion(cluster, connection, table):
+    with cluster.connect() as writer:
+        wire = writer.pgconn
+        wire.enter_pipeline_mode()
+        for _ in range(2):
+            wire.send_query_params(f"UPDATE {table} SET id = id + 1".encode(), [])
+        wire.send_flush_request()
+        wire.flush()
+        statuses = [getattr(wire.get_result(), "status", None) for _ in range(4)]
+        connection.execute(f"INSERT INTO {table} VALUES (9)")
+        wire.send_query_params(f"UPDATE {table} SET id = id + 1".encode(), [])
+        wire.pipeline_sync()
+        while pq.ExecStatus.PIPELINE_SYNC not in statuses:
+            statuses.append(getattr(wire.get_result(), "status", None))
+        wire.exit_pipeline_mode()
+    names = [pq.ExecStatus(it).name for it in statuses if it is not None]
+    assert names == ["COMMAND_OK", "COMMAND_OK", "FATAL_ERROR", "PIPELINE_SYNC"]
+    assert list_ids(connection, table) == [1, 2, 3, 9]
+
+
+def test_batch_that_only_inserts_rows_does_not_conflict(writer, connection, table):
+    statements = [(f"DELETE FROM {table} WHERE id = 4",), (f"INSERT INTO {table} VALUES (4)",)]
+    insert = f"INSERT INTO {table} VALUES (5)"
+    outcomes = run_batch(writer, statements, lambda: connection.execute(insert))
+    assert outcomes == ["DELETE 0", "INSERT 0 1"]
+    assert list_ids(connection, table) == [1, 2, 3, 4, 5]
+
+
+@pytest.mark.parametrize("has_earlier_change", [False, True])
+def test_write_that_exceeds_the_temporary_limit_runs_by_itself(
+    cluster, connection, table, has_earlier_change
+):
     connection.execute(f"INSERT INTO {table} SELECT generate_series(4, 200000)")
     cluster.start_node("--temporary-limit=64KiB")
     with cluster.connect(len(cluster.nodes) - 1) as writer:
         statements = [(f"UPDATE {table} SET id = -id",), (f"DELETE FROM {table} WHERE id < -2",)]
-        assert run_batch(writer, statements) == ["UPDATE 200000", "DELETE 199998"]
-    assert list_ids(connection, table) == [-2, -1]
+        statements = [(f"DELETE FROM {table} WHERE id = 1",)] * has_earlier_change + statements
+        row_count = 200_000 - has_earlier_change
+        assert run_batch(writer, statements)[-2:] == [f"UPDATE {row_count}", "DELETE 199998"]
+    assert list_ids(connection, table) == [-2, -1][: 2 - has_earlier_change]
+
+
+def merge_into_large_table(connection, table, divisors):
+    connection.execute(f"INSERT INTO {table} SELECT generate_series(4, 100010)")
+    sql = f"MERGE INTO {table} USING (SELECT 6 / $1::int AS n) AS v ON id = n"
+    return run_batch(connection, [(f"{sql} WHEN MATCHED THEN DELETE", it) for it in divisors])
+
+
+def test_join_with_a_large_changed_table_runs_by_itself(cluster, connection, table):
+    assert merge_into_large_table(connection, table, [6, 6, 3]) == ["MERGE 1", "MERGE 0", "MERGE 1"]
+    assert list_ids(connection, f"{table} WHERE id < 5") == [3, 4]
+    assert len(cluster.load_table(table).snapshots()) == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second commits the first")
+def test_failed_batch_of_merges_into_a_large_table_changes_nothing(connection, table):
+    merge_into_large_table(connection, table, [6, 3, 0])
+    assert list_ids(connection, f"{table} WHERE id < 3") == [1, 2]
 
 
 @pytest.mark.parametrize("is_script", [False, True])

@@ -380,6 +380,39 @@ def test_repeatable_read_does_not_read_a_recreated_table(writer, connection, tab
     assert find_sqlstate(writer, f"TABLE {other}") == "40001"
 
 
+@pytest.mark.parametrize(
+    "evidence",
+    [
+        "earlier swap",
+        "earlier lookup",
+        pytest.param(
+            "none",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a rename has no time"
+            ),
+        ),
+    ],
+)
+def test_repeatable_read_does_not_read_a_swapped_table(cluster, connection, table, evidence):
+    def swap_table(name):
+        cluster.server.writer.drop_table(name)
+        cluster.server.writer.rename_table(f"{name}_next", name)
+
+    other = f"{table}_other"
+    for name in (other, f"{other}_next", f"{table}_next"):
+        connection.execute(f"CREATE TABLE {name} AS TABLE {table}")
+    with cluster.connect() as reader:
+        if evidence == "earlier lookup":
+            reader.execute(f"TABLE {other}")
+        reader.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE {table}")
+        if evidence == "earlier swap":
+            swap_table(table)
+        else:
+            connection.execute(f"INSERT INTO {table} VALUES (4)")
+        swap_table(other)
+        assert find_sqlstate(reader, f"TABLE {other}") == "40001"
+
+
 def test_repeatable_read_rewinds_past_the_metadata_log(cluster, writer, connection, table):
     other = f"{table}_other"
     connection.execute(f"CREATE TABLE {other} AS TABLE {table}")

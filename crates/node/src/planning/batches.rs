@@ -4,16 +4,29 @@ use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use datafusion::catalog::TableProvider;
+use datafusion::sql::sqlparser::ast::{SetExpr, Statement};
 use shoal_core::{Error, ErrorKind, Result, TableVersion};
 use shoal_scan::get_field_id;
 use shoal_sql::{
-    BatchedChanges, CHANGE_LOG_TABLE, NET_CHANGES_TABLE, ROW_IDENTITY_COLUMNS, ROW_IDENTITY_SUFFIX,
-    Relation, STAGED_TABLE, Session, StagedKind, TEMPORARY_NAMESPACE, TableName, TableResolver,
-    Write, convert_error,
+    BatchedChanges, CHANGE_LOG_TABLE, NET_CHANGES_TABLE, Query, ROW_IDENTITY_COLUMNS,
+    ROW_IDENTITY_SUFFIX, Relation, STAGED_TABLE, Session, StagedKind, TEMPORARY_NAMESPACE,
+    TableName, TableResolver, Write, convert_error,
 };
 use shoal_writer::{BatchedRows, SavedRows, SavedTable};
 
 use super::resolver::SnapshotRecorder;
+
+/// A join's filter does not reach the scan below a batch's changes, so the join shuffles the whole table.
+const MAX_JOINED_ROW_COUNT: usize = 100_000;
+
+fn may_join(query: &Query) -> bool {
+    let has_one_input = query.inspect_tree(|tree| match &*tree.body {
+        SetExpr::Update(Statement::Update(update)) => update.from.is_none(),
+        SetExpr::Delete(Statement::Delete(delete)) => delete.using.is_none(),
+        _ => false,
+    });
+    !has_one_input || query.has_subquery()
+}
 
 impl SnapshotRecorder<'_> {
     /// Returns `None` unless `name` has rows that the batch of `session` has changed.
@@ -46,6 +59,8 @@ impl SnapshotRecorder<'_> {
             return Err(Error::new(ErrorKind::ActiveTransaction, message));
         }
         let committed = self.load_identified_rows(&staged.namespace, &staged.name).await?;
+        let row_count = committed.statistics().and_then(|it| it.num_rows.get_value().copied());
+        *self.overlaid_row_count.lock() = row_count.unwrap_or(usize::MAX);
         let list_ids =
             |schema: &Schema| Vec::from_iter(schema.fields().iter().map(|it| get_field_id(it)));
         let read_ids = list_ids(&committed.schema());
@@ -60,6 +75,17 @@ impl SnapshotRecorder<'_> {
         let table =
             self.load_batched_rows(session).await?.overlay_table(committed, plain_name.is_some());
         Ok(Some(Relation::Table(Arc::new(table.map_err(convert_error)?))))
+    }
+
+    /// Fails if the planned `query` of a batch must run by itself, after the batch's commit.
+    pub(super) fn check_batched_join(&self, query: &Query) -> Result<()> {
+        if *self.overlaid_row_count.lock() <= MAX_JOINED_ROW_COUNT || !may_join(query) {
+            return Ok(());
+        }
+        let message = format!(
+            "a batch cannot join a table of over {MAX_JOINED_ROW_COUNT} rows that it has changed"
+        );
+        Err(Error::new(ErrorKind::ActiveTransaction, message))
     }
 
     /// Returns `earlier` with the row change `write` to the table `name`.

@@ -18,29 +18,54 @@ use super::metadata::Tables;
 const MAX_CONCURRENT_LOOKUPS: usize = 16;
 const MAX_OBSERVED_TABLE_COUNT: usize = 10_000;
 
-/// For each table that is not Iceberg, the digest of its latest known rows, and when this node first had it.
-/// A removed file leaves no time behind, so only this shows that a directory has not changed since some moment.
-pub(crate) struct ObservedStates(Cache<String, (u128, Instant)>);
+/// What lookups have found under each name. A removed file or a rename leaves no time behind, so only this
+/// shows that there was none since some moment.
+pub(crate) struct ObservedStates {
+    /// The digest of the files of each table that is not Iceberg.
+    files: Cache<String, Observation>,
+    uuids: Cache<String, Observation>,
+}
+
+#[derive(Clone, Copy)]
+struct Observation {
+    value: u128,
+    /// Since then, all lookups have found `value`.
+    since: Instant,
+    /// Whether an earlier one found another.
+    has_changed: bool,
+}
 
 impl Default for ObservedStates {
     fn default() -> Self {
-        Self(Cache::new(MAX_OBSERVED_TABLE_COUNT))
+        Self {
+            files: Cache::new(MAX_OBSERVED_TABLE_COUNT),
+            uuids: Cache::new(MAX_OBSERVED_TABLE_COUNT),
+        }
     }
 }
 
 impl ObservedStates {
-    /// Returns the time since which all lookups have found the rows of `table`, if that is tracked.
-    pub(super) async fn observe_table(&self, table: &TableVersions) -> Option<Instant> {
-        let digest = table.compute_file_digest().await?;
-        let known = self.0.get(table.get_name()).filter(|it| it.0 == digest);
-        Some(known.map_or_else(
-            || {
-                let observed_at = Instant::now();
-                self.0.insert(table.get_name().to_owned(), (digest, observed_at));
-                observed_at
-            },
-            |it| it.1,
-        ))
+    /// Records the result of a lookup.
+    pub(super) async fn record_table(&self, table: &TableVersions) {
+        self.observe_table(table).await;
+    }
+
+    /// Returns the observations of the files and of the UUID of `table`, if it has those.
+    async fn observe_table(&self, table: &TableVersions) -> [Option<Observation>; 2] {
+        let observe_value = |cache: &Cache<String, Observation>, value| {
+            let known = cache.get(table.get_name());
+            known.filter(|it| it.value == value).unwrap_or_else(|| {
+                let observation =
+                    Observation { value, since: Instant::now(), has_changed: known.is_some() };
+                cache.insert(table.get_name().to_owned(), observation);
+                observation
+            })
+        };
+        let file_digest = table.compute_file_digest().await;
+        [
+            file_digest.map(|it| observe_value(&self.files, it)),
+            table.find_uuid_hash().map(|it| observe_value(&self.uuids, it.into())),
+        ]
     }
 }
 
@@ -60,19 +85,25 @@ pub(super) async fn pin_in_transaction(
     let CatalogObject::Table(table) = &object else {
         return Ok(pinned.insert_object(name, object));
     };
-    let observed_at = tables.observed_states.observe_table(table).await;
+    let [files, uuid] = tables.observed_states.observe_table(table).await;
     let commit_ms = table.find_commit_time_ms().await?;
     let existed_at = |time: &ReadTime| {
-        observed_at.is_some_and(|it| it <= time.read_at)
+        files.is_some_and(|it| it.since <= time.read_at)
             || commit_ms.is_some_and(|it| it <= time.unix_ms)
     };
     let unix_ms = commit_ms.map_or(started_ms, |it| it.min(get_time_ms()).max(started_ms));
     let present = ReadTime { unix_ms, read_at: started_at, is_fixed: false };
-    let time = match *read_time {
-        Some(time) if time.is_fixed || existed_at(&time) => time,
-        Some(time)
-            if let Some(change_ms) = find_first_change_ms(&tables.catalog, pinned).await? =>
-        {
+    // Such a table may have got its name by a rename after the transaction's moment.
+    let new_uuid = uuid.filter(|uuid| read_time.is_some_and(|time| uuid.since > time.read_at));
+    let changes = match *read_time {
+        Some(time) if new_uuid.is_some() || !(time.is_fixed || existed_at(&time)) => {
+            list_changes(&tables.catalog, pinned).await?
+        }
+        _ => Vec::new(),
+    };
+    let time = match (*read_time, changes.iter().map(|it| it.time_ms).min()) {
+        (Some(time), _) if time.is_fixed => time,
+        (Some(time), Some(change_ms)) => {
             // Both clocks must agree before a commit is hidden: this node's, and the store's.
             ReadTime {
                 unix_ms: time.unix_ms.max(change_ms.saturating_sub(1)),
@@ -80,9 +111,15 @@ pub(super) async fn pin_in_transaction(
                 ..time
             }
         }
+        (Some(time), None) if new_uuid.is_none() && existed_at(&time) => time,
         _ => present,
     };
     *read_time = Some(time);
+    let is_swap =
+        |uuid: Observation| uuid.has_changed || changes.iter().any(|it| it.is_replacement);
+    if time.is_fixed && new_uuid.is_some_and(is_swap) {
+        return Err(report_unknown_rows(name));
+    }
     if !time.is_fixed || existed_at(&time) {
         return Ok(pinned.insert_object(name, object));
     }
@@ -100,10 +137,17 @@ async fn pin_with_files(
     Ok(object)
 }
 
-/// Returns the time of the first commit that a table of `pinned` lacks, or `None` if all are current. It is
-/// [`i64::MIN`] if that time is unknown, as for a table that is not Iceberg.
-async fn find_first_change_ms(catalog: &Catalog, pinned: &PinnedObjects) -> Result<Option<i64>> {
-    let find_change_ms = |(name, object)| async move {
+/// The first commit that a pinned table lacks.
+struct TableChange {
+    /// It is [`i64::MIN`] if it is unknown, as for a table that is not Iceberg.
+    time_ms: i64,
+    /// Whether the name now denotes another table, or none.
+    is_replacement: bool,
+}
+
+/// Returns a change for each table of `pinned` that is no longer current.
+async fn list_changes(catalog: &Catalog, pinned: &PinnedObjects) -> Result<Vec<TableChange>> {
+    let find_change = |(name, object)| async move {
         let CatalogObject::Table(table) = object else { return Ok(None) };
         match pin_with_files(catalog, &name).await {
             Ok(CatalogObject::Table(current))
@@ -113,16 +157,17 @@ async fn find_first_change_ms(catalog: &Catalog, pinned: &PinnedObjects) -> Resu
                 Ok(None)
             }
             Ok(CatalogObject::Table(current)) => {
-                Ok(Some(current.find_next_commit_time_ms(&table).await?.unwrap_or(i64::MIN)))
+                let time_ms = current.find_next_commit_time_ms(&table).await?.unwrap_or(i64::MIN);
+                let is_replacement = current.find_uuid_hash() != table.find_uuid_hash();
+                Ok(Some(TableChange { time_ms, is_replacement }))
             }
             Err(error) if error.kind.is_transient() => Err(error),
-            _ => Ok(Some(i64::MIN)),
+            _ => Ok(Some(TableChange { time_ms: i64::MIN, is_replacement: true })),
         }
     };
-    let changes = stream::iter(pinned.list_objects()).map(find_change_ms);
-    let change_times: Vec<_> =
-        changes.buffer_unordered(MAX_CONCURRENT_LOOKUPS).try_collect().await?;
-    Ok(change_times.into_iter().flatten().min())
+    let changes = stream::iter(pinned.list_objects()).map(find_change);
+    let changes: Vec<_> = changes.buffer_unordered(MAX_CONCURRENT_LOOKUPS).try_collect().await?;
+    Ok(changes.into_iter().flatten().collect())
 }
 
 fn report_unknown_rows((namespace, name): &(String, String)) -> Error {

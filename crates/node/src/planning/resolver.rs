@@ -70,6 +70,8 @@ pub(crate) struct SnapshotRecorder<'a> {
     pub(crate) names: Mutex<BTreeSet<ObjectName>>,
     /// The names that scans give the tables that have a policy, and those that a policy reads.
     pub(crate) policy_sources: Mutex<BTreeSet<String>>,
+    /// The estimated committed rows of the table whose batched changes the query reads.
+    pub(super) overlaid_row_count: Mutex<usize>,
     /// The masks of each table whose columns it no longer has, or does not have yet.
     obsolete_masks: Mutex<HashMap<TableName, Arc<[String]>>>,
     /// The virtual tables that the query reads, each of which is read once, in all views.
@@ -99,6 +101,7 @@ impl<'a> SnapshotRecorder<'a> {
             current_reads: Mutex::default(),
             names,
             policy_sources: Mutex::default(),
+            overlaid_row_count: Mutex::default(),
             obsolete_masks: Mutex::default(),
             virtual_tables,
             row_sources: Mutex::default(),
@@ -175,7 +178,7 @@ impl<'a> SnapshotRecorder<'a> {
             if let CatalogObject::Table(table) = &object {
                 self.tables.catalog.check_damaged_files(table).await;
                 if kept.is_none() {
-                    self.tables.observed_states.observe_table(table).await;
+                    self.tables.observed_states.record_table(table).await;
                 }
             }
             Result::<_>::Ok(object)

@@ -41,6 +41,7 @@ impl QueryPlanner {
                 .with_target_columns(Some(shape.target_columns.clone()))
                 .with_target_namespace(&staged.namespace);
             let rows = self.sql.plan(session, &query, parameters, tables).await?.plan;
+            tables.check_batched_join(&query)?;
             let (plan, schema) = shape.create_plan(rows)?;
             return Ok(PlannedQuery { plan, schema });
         }
@@ -60,6 +61,7 @@ impl QueryPlanner {
         };
         let query = query.with_target_columns(Some(shape.get_target_columns()));
         let rows = self.sql.plan(session, &query, parameters, tables).await?.plan;
+        tables.check_batched_join(&query)?;
         let (plan, schema) = shape.create_plan(rows)?;
         Ok(PlannedQuery { plan, schema })
     }

@@ -8,7 +8,7 @@
 use datafusion::scalar::ScalarValue;
 use pgwire::messages::extendedquery::{
     MESSAGE_TYPE_BYTE_BIND, MESSAGE_TYPE_BYTE_CLOSE, MESSAGE_TYPE_BYTE_DESCRIBE,
-    MESSAGE_TYPE_BYTE_EXECUTE, MESSAGE_TYPE_BYTE_PARSE,
+    MESSAGE_TYPE_BYTE_EXECUTE, MESSAGE_TYPE_BYTE_PARSE, MESSAGE_TYPE_BYTE_SYNC,
 };
 use pgwire::messages::response::TransactionStatus;
 use shoal_core::{Error, ErrorKind};
@@ -71,10 +71,8 @@ impl Connection {
     pub(super) fn is_blocked_by_batch(&self, failure: &Failure) -> bool {
         let Failure::Statement(error) = failure else { return false };
         // The limits on results and temporary tables do not apply to a write that runs alone.
-        let is_large_first_write = error.kind == ErrorKind::LimitExceeded
-            && !self.transaction.get_session().has_staged_rows();
         self.has_open_batch()
-            && (error.kind == ErrorKind::ActiveTransaction || is_large_first_write)
+            && matches!(error.kind, ErrorKind::ActiveTransaction | ErrorKind::LimitExceeded)
     }
 
     /// Runs a write, by itself if a batch cannot hold it.
@@ -127,6 +125,18 @@ impl Connection {
             objects.remove_object(STAGED_TABLE);
             objects.remove_object(CHANGE_LOG_TABLE);
             self.set_temporary_objects(objects)?;
+        }
+        Ok(())
+    }
+
+    /// Commits the open batch if `Sync` follows, so that an error replaces the completion of its last
+    /// statement. psycopg loses track of its pipeline after an error that belongs to no statement.
+    pub(super) async fn end_batch_before_sync(&mut self) -> Result<(), Failure> {
+        if self.has_open_batch()
+            && self.wire.peek_type_after(MESSAGE_TYPE_BYTE_CLOSE).await?
+                == Some(MESSAGE_TYPE_BYTE_SYNC)
+        {
+            self.end_batch(None).await?;
         }
         Ok(())
     }

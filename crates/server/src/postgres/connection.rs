@@ -329,6 +329,9 @@ impl Connection {
         let outcome = self.run_statement(statement, Vec::new()).await;
         self.is_batched = false;
         let tag = match outcome? {
+            Outcome::Complete(tag) if next_sql.is_none() => {
+                self.end_batch(None).await.map(|()| tag)?
+            }
             Outcome::Complete(tag) => tag,
             Outcome::Rows(result) => {
                 let formats = vec![Format::Text; result.schema.fields().len()];

@@ -196,7 +196,10 @@ impl Connection {
         let outcome = self.run_statement(parsed, parameters).await;
         self.is_batched = false;
         let result = match outcome? {
-            Outcome::Complete(tag) => return Ok(self.write_completion(tag).map(|()| None)?),
+            Outcome::Complete(tag) => {
+                self.end_batch_before_sync().await?;
+                return Ok(self.write_completion(tag).map(|()| None)?);
+            }
             Outcome::Rows(result) => result,
         };
         self.check_columns(statement, described, &result.schema)?;

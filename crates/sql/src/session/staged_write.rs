@@ -175,10 +175,12 @@ impl Session {
 
     /// Returns whether [`STAGED_TABLE`] or [`CHANGE_LOG_TABLE`] has any row.
     pub fn has_staged_rows(&self) -> bool {
-        [STAGED_TABLE, CHANGE_LOG_TABLE].iter().any(|name| {
-            let table = self.find_temporary_object(name).and_then(|it| it.get_table());
-            table.is_some_and(|it| it.size_bytes > 0)
-        })
+        self.has_temporary_rows(STAGED_TABLE) || self.has_temporary_rows(CHANGE_LOG_TABLE)
+    }
+
+    fn has_temporary_rows(&self, name: &str) -> bool {
+        let table = self.find_temporary_object(name).and_then(|it| it.get_table());
+        table.is_some_and(|it| it.size_bytes > 0)
     }
 
     pub(super) fn is_committing_staged_write(&self) -> bool {
@@ -211,6 +213,10 @@ impl Session {
         let action = match staged.kind.clone() {
             StagedKind::Drop => WriteAction::Drop { is_view: false, is_optional: false },
             StagedKind::Append | StagedKind::Batch(None) => WriteAction::Insert,
+            // A statement that has changed no row conflicts with no commit.
+            StagedKind::Batch(_) if !self.has_temporary_rows(CHANGE_LOG_TABLE) => {
+                WriteAction::Insert
+            }
             StagedKind::Batch(Some(changes)) => {
                 source_table = NET_CHANGES_TABLE;
                 let value_count =
