@@ -59,6 +59,7 @@ Beside a `varchar`, a Hive or Delta value stays `char(n)`, as in Trino 434. One 
 | In PostgreSQL's dialect, a Delta map's entries and a field of `ROW(…)` were `text`, and a `UNION` of rows padded all to one length | They have the type, and a row's field has no length |
 | A declared `text[]` was trimmed | It has its own Arrow type, and an inferred array beside `char(n)` is described as `varchar[]` |
 | A map was printed unpadded | `PAD_ENTRIES` |
+| Rows that differed only in a field's padding were distinct in `UNION` and `DISTINCT` (found by a tester, a model) | Their keys trim those fields |
 | `CREATE TABLE … AS` trimmed the text that was appended to a Delta array | It stores what the query returns |
 
 **Checked** on 122 expressions, each with a padded and an unpadded value. Trino 434 rejects 3, and the others agree with it.

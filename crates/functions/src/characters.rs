@@ -8,7 +8,7 @@ use arrow::array::{
     StructArray,
 };
 use arrow::compute::{cast, interleave};
-use arrow::datatypes::{DataType, Int32Type};
+use arrow::datatypes::{DataType, Field, Int32Type};
 use datafusion::common::Result;
 use itertools::Itertools;
 use shoal_core::ErrorKind;
@@ -77,6 +77,13 @@ pub const TRUNCATE: Kernel = Kernel::new("pg.truncate_text", |arguments| {
 /// `(text) -> text`: the cast of a `char(n)` to `text`.
 pub const TRIM_SPACES: Kernel =
     Kernel::new("pg.trim_spaces", |arguments| Ok(Arc::new(trim_spaces(arguments.get_texts(0)?))));
+/// `(T, literal metadata key, literal metadata value) -> T`: [`TRIM_SPACES`] for the fields with that metadata,
+/// at any depth of rows and arrays.
+pub const TRIM_FIELDS: Kernel = Kernel::new("pg.trim_fields", |arguments| {
+    let (key, value) = (arguments.get_literal(1), arguments.get_literal(2));
+    let is_char = |field: &Field| field.metadata().get(key).is_some_and(|it| it == value);
+    trim_fields(&cast(&arguments.get_array(0)?, arguments.return_type)?, false, &is_char)
+});
 /// `(text[], text) -> text[]`: replaces the elements that equal the second argument, but for trailing spaces, with it.
 pub const MATCH_PADDING: Kernel = Kernel::new("pg.match_padding", |arguments| {
     let (field, offsets, elements, nulls) = arguments.get_lists(0)?.into_parts();
@@ -168,6 +175,35 @@ fn pad_elements(values: &ArrayRef, length: usize) -> Result<ArrayRef> {
     }
     let padded = pad_texts(cast(values, &DataType::Utf8View)?.as_string_view(), length)?;
     Ok(cast(&padded, values.data_type())?)
+}
+
+fn trim_fields(
+    values: &ArrayRef,
+    is_in_char: bool,
+    is_char: &dyn Fn(&Field) -> bool,
+) -> Result<ArrayRef> {
+    Ok(match values.data_type() {
+        DataType::List(_) => {
+            let (field, offsets, elements, nulls) = values.as_list::<i32>().clone().into_parts();
+            let elements = trim_fields(&elements, is_in_char, is_char)?;
+            Arc::new(ListArray::try_new(field, offsets, elements, nulls)?)
+        }
+        DataType::Struct(fields) if !fields.is_empty() => {
+            let columns = values.as_struct().columns().iter().zip(fields);
+            let columns =
+                columns.map(|(column, field)| trim_fields(column, is_char(field), is_char));
+            Arc::new(StructArray::try_new(
+                fields.clone(),
+                columns.try_collect()?,
+                values.nulls().cloned(),
+            )?)
+        }
+        data_type if is_in_char => {
+            let texts = cast(values, &DataType::Utf8View)?;
+            cast(&trim_spaces(texts.as_string_view().clone()), data_type)?
+        }
+        _ => Arc::clone(values),
+    })
 }
 
 fn trim_spaces(texts: StringViewArray) -> StringViewArray {

@@ -21,11 +21,13 @@ use crate::decimals;
 /// The most values that are sorted or merged between two preemption points.
 const MAX_UNCHECKED_VALUE_COUNT: usize = 16 << 10;
 
-/// `(T[], literal sort options) -> T[]`: the distinct values, in order.
+/// `(T[], literal sort options[, T[]]) -> T[]`: the distinct values, in order. The second array has their keys.
 pub const DISTINCT: Kernel = Kernel::new("pg.distinct", |arguments| {
     let lists = arguments.get_lists(0)?;
     let options = parse_sort_options(arguments.get_literal(1));
-    let runs = Runs::find(&lists, lists.values(), options, true)?;
+    // The type marker follows the arguments.
+    let keys = arguments.get_lists(if arguments.values.len() > 3 { 2 } else { 0 })?;
+    let runs = Runs::find(&lists, keys.values(), options, true)?;
     let (field, _, values, nulls) = lists.into_parts();
     Ok(Arc::new(ListArray::try_new(
         field,

@@ -42,6 +42,7 @@ const KERNELS: &[Kernel] = &[
     characters::PAD_ENTRIES,
     characters::PAD_SPACES,
     characters::SPLIT,
+    characters::TRIM_FIELDS,
     characters::TRIM_SPACES,
     characters::CHECK_LENGTH,
     characters::TRUNCATE,

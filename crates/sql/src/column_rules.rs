@@ -65,10 +65,14 @@ impl ColumnRule {
             Self::UnconstrainedNumeric | Self::FixedScale(_) => kind.is_numeric(),
         };
         if is_applicable {
-            let text = serde_json::to_string(&self).expect("a rule has no map");
-            field.metadata_mut().insert(COLUMN_RULE_KEY.to_owned(), text);
+            field.metadata_mut().insert(COLUMN_RULE_KEY.to_owned(), self.encode());
         }
         field
+    }
+
+    /// Returns the value of [`COLUMN_RULE_KEY`].
+    pub(crate) fn encode(self) -> String {
+        serde_json::to_string(&self).expect("a rule has no map")
     }
 
     /// Attaches to `fields` those rules of `property`, a [`COLUMN_RULES_PROPERTY`], that `is_needed` accepts.

@@ -142,6 +142,22 @@ def test_view_keeps_the_type_of_an_array(connection):
     assert fetch_rows(connection, "SELECT x, x[1] = 'a ' FROM db.listed_view") == [(["a  "], True)]
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT count(*) FROM (SELECT x FROM u UNION SELECT x FROM u) s",
+        "SELECT count(*) FROM (SELECT ROW(c) FROM t INTERSECT SELECT ROW(d) FROM t) s",
+        "SELECT count(DISTINCT x) FROM u",
+        "SELECT count(DISTINCT ARRAY[x]) FROM u",
+        "SELECT cardinality(array_agg(DISTINCT x)) FROM u",
+        "SELECT max(r) FROM (SELECT rank() OVER (ORDER BY x) r FROM u) s",
+    ],
+)
+def test_rows_that_differ_in_their_padding_are_one_value(connection, query):
+    rows = "SELECT ROW(c) x FROM t WHERE id = 1 UNION ALL SELECT ROW(d) FROM t WHERE id = 1"
+    assert fetch_rows(connection, f"WITH u AS ({rows}) {query}") == [(1,)]
+
+
 def test_union_of_rows_keeps_the_padding_of_each(connection):
     sql = """SELECT x::text FROM (SELECT id, ROW(s) x FROM t UNION ALL SELECT id, ROW(c) FROM t
         UNION ALL SELECT id, ROW(d) FROM t) u WHERE id = 1 ORDER BY 1"""

@@ -21,7 +21,7 @@ use super::views::origins::check_column_pairs;
 use super::{Binder, BoundQuery, create_invalid_error};
 use crate::dialects::Dialect;
 use crate::optimize::plans::{any_operator, rename_columns as project_as};
-use crate::types::keys::get_equality_key;
+use crate::types::keys::has_equality_key;
 use crate::types::trino::erase_chars;
 use crate::types::{
     Bound, CharType, FIELD_ID_KEY, Kind, NUMERIC, SqlType, create_unsupported_error,
@@ -74,8 +74,7 @@ impl Binder<'_> {
             let sql_type =
                 choose_column_type(&value.sql_type, self.typer.dialect).with_char_type(char_type);
             let value = self.convert_recursive_column(value, &sql_type)?;
-            if is_distinct && sql_type.kind != Kind::Numeric && get_equality_key(&value)?.is_some()
-            {
+            if is_distinct && sql_type.kind != Kind::Numeric && has_equality_key(value.get_type()) {
                 let feature = format!("type {sql_type} in the UNION of a recursive query");
                 return Err(create_unsupported_error(feature));
             }

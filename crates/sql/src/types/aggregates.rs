@@ -175,9 +175,10 @@ impl Typer {
         // DataFusion cannot sort every array or row.
         call.order_by.retain(|key| key.value.expr != value.expr);
         let values = call.apply_to_arguments("array_agg")?;
+        let keys = values.has_char_field().then(|| values.clone().trim_all_chars()).transpose()?;
         call_kernel(
             collections::DISTINCT,
-            [values.expr, lit(options.to_string())],
+            [values.expr, lit(options.to_string())].into_iter().chain(keys.map(|it| it.expr)),
             &values.sql_type.data_type,
         )
     }

@@ -3,20 +3,25 @@
 //! A value is padded only where PostgreSQL shows the padding, and is trimmed by every conversion. So a
 //! rule that does not know the type treats the value as its cast to `text`.
 
-use arrow::datatypes::Field;
+use arrow::datatypes::{DataType, Field};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, lit};
 use itertools::Itertools;
-use shoal_functions::characters::{PAD_ENTRIES, PAD_SPACES, PADDED_KEY, TRIM_SPACES};
+use shoal_functions::characters::{PAD_ENTRIES, PAD_SPACES, PADDED_KEY, TRIM_FIELDS, TRIM_SPACES};
 
 use super::arrays::map_scalars;
+use super::common_type::contains_type;
 use super::{
     AggregateCall, Bound, Kind, Modifier, SqlType, TEXT, Typer, call_kernel, create_list_type,
 };
 use crate::ColumnRule;
+use crate::column_rules::COLUMN_RULE_KEY;
 use crate::dialects::Dialect;
 use crate::optimize::plans::any_node;
 
+/// The rule of a row's `char(n)` field. It has no length: its value is already padded, and a `UNION` may add rows
+/// with other lengths.
+pub(super) const FIELD_RULE: ColumnRule = ColumnRule::CharLength(0);
 /// The functions whose result consists of values of their first argument.
 const SELECTING_FUNCTIONS: [&str; 11] = [
     "any_value",
@@ -150,6 +155,24 @@ impl Bound {
     /// Returns whether this is a `char(n)` whose equal values can differ in their trailing spaces.
     pub(super) fn is_untrimmed_char(&self) -> bool {
         self.get_char_type().is_some_and(|it| !it.is_trimmed)
+    }
+
+    /// Returns whether this holds a row with a `char(n)` field, which is padded.
+    pub(super) fn has_char_field(&self) -> bool {
+        let is_char = |it: &Field| ColumnRule::from_field(it) == Some(FIELD_RULE);
+        contains_type(
+            self.get_type(),
+            &|it| matches!(it, DataType::Struct(fields) if fields.iter().any(|it| is_char(it))),
+        )
+    }
+
+    /// As [`Self::trim_char`], and also for the fields of rows.
+    pub(super) fn trim_all_chars(self) -> Result<Self> {
+        if !self.has_char_field() {
+            return self.trim_char();
+        }
+        let arguments = [self.expr, lit(COLUMN_RULE_KEY), lit(FIELD_RULE.encode())];
+        call_kernel(TRIM_FIELDS, arguments, &self.sql_type.data_type)
     }
 
     /// Converts a `char(n)` to text without its trailing spaces. Any other value is unchanged.

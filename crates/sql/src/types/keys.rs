@@ -26,7 +26,7 @@ pub(super) const WIDE_INTEGER: DataType = DataType::Decimal128(DECIMAL128_MAX_PR
 /// Returns the expression by which `value` is grouped, or `None` if that is `value` itself.
 pub(crate) fn get_equality_key(value: &Bound) -> Result<Option<Expr>> {
     refuse_nested_keys(value.get_type())?;
-    (has_equality_key(value.get_type()) || value.is_untrimmed_char())
+    (has_equality_key(value.get_type()) || value.is_untrimmed_char() || value.has_char_field())
         .then(|| Ok(extract_key(value.clone())?.expr))
         .transpose()
 }
@@ -72,7 +72,7 @@ pub(super) fn has_comparison_key(data_type: &DataType) -> bool {
 
 /// Returns the operand that DataFusion's comparison operators get in place of `value`.
 pub(crate) fn extract_key(value: Bound) -> Result<Bound> {
-    let value = value.trim_char()?;
+    let value = value.trim_all_chars()?;
     let data_type = &value.sql_type.data_type;
     refuse_nested_keys(data_type)?;
     match value.sql_type.kind {
@@ -103,7 +103,7 @@ pub(super) fn extract_sort_key(value: Bound) -> Result<Bound> {
         return extract_bitwise_key(value);
     }
     refuse_nested_keys(value.get_type())?;
-    call_kernel(nested::SORT_KEY, [value.trim_char()?.expr], &DataType::Binary)
+    call_kernel(nested::SORT_KEY, [value.trim_all_chars()?.expr], &DataType::Binary)
 }
 
 /// Returns a form of `value` that Arrow orders as PostgreSQL does, and that [`decode_ordered`] inverts.

@@ -8,10 +8,10 @@ use shoal_core::ErrorKind;
 use shoal_functions::error::wrap_error;
 use shoal_functions::{lists, strings};
 
+use super::chars::FIELD_RULE;
 use super::{
     Bound, CharType, Kind, ROW_FIELD_KEY, TEXT, Typer, call_function, call_kernel, has_no_names,
 };
-use crate::ColumnRule;
 use crate::dialects::Dialect;
 
 /// Fields are compared one after the other up to this count, and by halves beyond it, which limits the
@@ -143,13 +143,12 @@ impl Typer {
     }
 
     /// Converts the fields at each position so that they can be compared. Returns `None` unless all
-    /// `operands` are rows with the same number of fields, and their types differ or have a padded `char(n)`.
+    /// `operands` are rows with the same number of fields, and their types differ.
     pub(super) fn unify_fields(&self, operands: &[Bound]) -> Result<Option<Vec<Bound>>> {
         let rows: Option<Vec<_>> = operands.iter().map(Bound::list_fields).collect();
         let Some(rows) = rows.filter(|rows| {
             rows.iter().map(Vec::len).all_equal()
-                && (!operands.iter().map(Bound::get_type).all_equal()
-                    || rows.iter().flatten().any(|it| it.1.is_untrimmed_char()))
+                && !operands.iter().map(Bound::get_type).all_equal()
         }) else {
             return Ok(None);
         };
@@ -202,9 +201,8 @@ impl Typer {
     }
 }
 
-/// The field gets no length: its value is already padded, and a `UNION` may add rows with other lengths.
 fn declare_char(field: Field, char_type: Option<CharType>) -> Field {
-    if char_type.is_some() { ColumnRule::CharLength(0).attach_to(field) } else { field }
+    if char_type.is_some() { FIELD_RULE.attach_to(field) } else { field }
 }
 
 /// Makes `result`, which is computed from the fields of `row`, NULL where `row` is.
