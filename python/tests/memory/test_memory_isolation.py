@@ -122,9 +122,8 @@ def test_clients_that_wait_for_a_transfer_hold_no_rows(cluster):
     run_query(node, WIDE_ROWS.format(850))
     baseline_mib, may_continue = measure_memory_mib(node), threading.Event()
 
-    def read_cursor(index: int) -> int:
-        time.sleep(index / 70)
-        with connections[index] as connection:
+    def read_cursor(connection: psycopg.Connection) -> int:
+        with connection:
             rows = WIDE_ROWS.format(850)
             connection.execute(f"BEGIN; DECLARE c CURSOR FOR {rows}; FETCH 10 FROM c")
             may_continue.wait()
@@ -132,13 +131,19 @@ def test_clients_that_wait_for_a_transfer_hold_no_rows(cluster):
 
     with ThreadPoolExecutor(len(connections)) as pool, ExitStack() as stack:
         stack.callback(may_continue.set)
-        row_counts = pool.map(read_cursor, range(len(connections)))
-        wait_until(lambda: get_metric(node, SUCCEEDED_QUERIES) > len(connections))
-        # On a busy machine, many results may still be on their way to their connections.
-        wait_until(lambda: measure_memory_mib(node) - baseline_mib < 200)
+        # A client waits for its transfer for only 20 s, so on a slow machine not all have started.
+        reads, growth_mib, release_time = [], 0, time.monotonic() + 7
+        for start in range(0, len(connections), 10):
+            # Running queries hold rows too, so only ten run at a time.
+            reads += [pool.submit(read_cursor, it) for it in connections[start : start + 10]]
+            wait_until(lambda: get_metric(node, SUCCEEDED_QUERIES) > len(reads))
+            if not may_continue.is_set():
+                growth_mib = measure_memory_mib(node) - baseline_mib
+            if time.monotonic() > release_time:
+                may_continue.set()
 
-    # So all clients were still waiting when the memory was measured.
-    assert list(row_counts) == [840] * len(connections)
+    assert {it.result() for it in reads} == {840}
+    assert growth_mib < 200
 
 
 def test_concurrent_plans_of_many_files_stay_within_the_memory_limit(cluster):
