@@ -21,6 +21,8 @@ use crate::{Change, CommitEnvironment, KeyRecord, Reply, WritePlan, find_next_se
 
 /// After this time from the first step, no request is sent, and the outcome is recorded.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
+/// A commit that another node began ends this much earlier, so that its outcome precedes the takeover timeout.
+const TAKEOVER_MARGIN: Duration = Duration::from_secs(8);
 /// A node leaves another's request this long for its reply.
 const REPLY_WAIT: Duration = Duration::from_secs(3);
 /// A query that is unknown for this long has expired, or was never accepted.
@@ -90,25 +92,25 @@ impl<E: CommitEnvironment> Commit<'_, E> {
         {
             return self.history.append_step(Step::Ended(Ok(()))).await;
         }
-        let is_late = ledger.get_store_time() > self.deadline;
+        let is_late = self.is_late();
         let requests = self.history.list_sent_requests();
         let can_write = self.authority == Authority::Write;
         if can_write && !requests.is_empty() {
-            match apply_expiry(ledger, self.header, environment.settle_request(&self.plan)).await {
+            match self.limit_call(environment.settle_request(&self.plan)).await {
                 Ok(None) => {}
                 Ok(Some(Ok(()))) => return self.end_with_success(true, None).await,
                 Ok(Some(Err(error))) => {
                     let pending_count = requests.iter().filter(|it| it.refusal.is_none()).count();
                     return self.handle_error(error, pending_count <= 1, true).await;
                 }
-                Err(error) => return self.handle_error(error, false, is_late).await,
+                Err(error) => return self.handle_error(error, false, self.is_late()).await,
             }
         }
         let observed =
             observe_catalog(environment, &self.plan, &requests, !self.files.is_empty(), can_write);
-        let (observation, table) = match apply_expiry(ledger, self.header, observed).await {
+        let (observation, table) = match self.limit_call(observed).await {
             Ok(observed) => observed,
-            Err(error) => return self.handle_error(error, requests.is_empty(), is_late).await,
+            Err(error) => return self.handle_error(error, requests.is_empty(), self.is_late()).await,
         };
         if let Observation::Applied = observation {
             return self.end_with_success(can_write && !requests.is_empty(), table.as_ref()).await;
@@ -222,6 +224,20 @@ impl<E: CommitEnvironment> Commit<'_, E> {
         };
         self.history.append_unless_ended(step).await?;
         Ok(self.history.get_outcome().is_some())
+    }
+
+    fn is_late(&self) -> bool {
+        self.history.ledger.get_store_time() > self.deadline
+    }
+
+    /// Like [`apply_expiry`], but a `call` that begins before the deadline ends soon after it.
+    async fn limit_call<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
+        let ledger = self.history.ledger;
+        let timeout = match self.is_late() {
+            true => COMMIT_TIMEOUT,
+            false => self.deadline.measure_since(ledger.get_store_time()) + REPLY_WAIT,
+        };
+        apply_timeout(ledger, self.header, timeout, call).await
     }
 
     /// Returns whether the table may have changed since the version `table`.
@@ -341,8 +357,17 @@ async fn apply_expiry<T>(
     header: &QueryHeader,
     call: impl Future<Output = Result<T>>,
 ) -> Result<T> {
-    let timeout = ledger.measure_remaining_time(header);
-    let timeout = timeout.clamp(MIN_CALL_TIMEOUT, COMMIT_TIMEOUT);
+    apply_timeout(ledger, header, COMMIT_TIMEOUT, call).await
+}
+
+/// Like [`apply_expiry`], and after `max_timeout` at the latest.
+async fn apply_timeout<T>(
+    ledger: &Ledger,
+    header: &QueryHeader,
+    max_timeout: Duration,
+    call: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let timeout = ledger.measure_remaining_time(header).clamp(MIN_CALL_TIMEOUT, max_timeout);
     match select(pin!(call), pin!(ledger.sleep(timeout))).await {
         Either::Left((result, _)) => result,
         Either::Right(_) => {
@@ -416,7 +441,8 @@ async fn finish_write<E: CommitEnvironment>(
     };
     let mut history = History { ledger, query_id: header.query_id, steps: Vec::new() };
     let is_task = matches!(first_step, Step::Committing { .. });
-    history.append_step(first_step).await?;
+    let is_inherited = !history.append_step(first_step).await?;
+    let timeout = if is_inherited { COMMIT_TIMEOUT - TAKEOVER_MARGIN } else { COMMIT_TIMEOUT };
     let inherited_step_count = is_task.then_some(history.steps.len());
     let Step::Committing { plan, files, started_at } = &history.steps[0] else {
         clean_up(&history).await?;
@@ -431,7 +457,7 @@ async fn finish_write<E: CommitEnvironment>(
         plan,
         files,
         deadline: (ledger.get_store_time() + ledger.measure_remaining_time(header))
-            .min(started_at + COMMIT_TIMEOUT),
+            .min(started_at + timeout),
         progress: (ledger.get_uptime(), 0),
         last_error: None,
         refused_request: None,

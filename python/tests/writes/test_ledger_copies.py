@@ -1,6 +1,7 @@
 """Only a node with --allow-writes, on the ledger that accepted a write, changes the lake for it."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -365,6 +366,20 @@ def test_commit_ends_within_the_retention_and_keeps_its_key(cluster):
     assert submit_query(node, INSERT, idempotency_key="load") == query_id
     # A commit of 60 s would have sent a request every 3 s.
     assert len(list(cluster.lake.rglob("snap-*.avro"))) < 10
+
+
+def test_inherited_commit_ends_before_the_takeover_timeout(cluster):
+    node = cluster.start_node(environment=cluster.proxied)
+    cluster.connect().execute("CREATE TABLE db.t (id int)")
+    cluster.proxy.intercept = lambda it: (503, {}, b"") if it.is_upload(".metadata.json") else None
+    with cluster.proxy.hold_uploads(".metadata.json") as wait_for_upload:
+        query_id = submit_query(node, INSERT)
+        wait_for_upload()
+        kill_nodes(cluster)
+    (step,) = cluster.ledger.rglob(f"{query_id}.step-0")
+    started_at = int(re.search(r'"started_at":(\d+)', step.read_text())[1])
+    step.write_text(step.read_text().replace(f":{started_at}", f":{started_at - 53 * 10**6}"))
+    assert "40003" in str(wait_for_status(cluster.start_node(), query_id).get("error"))
 
 
 def test_drain_waits_for_a_commit(cluster):
