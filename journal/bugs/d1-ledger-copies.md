@@ -17,7 +17,13 @@ committed a write that had been cancelled. It needed no `--allow-writes`.
 **Writes without a trace** committed after such a rollback, although they had been cancelled. A failed creation now leaves the marker too. A statement without files has no place for one, so it gets `40003`
 at a node that never saw the accepting one, unless its commit had begun. That costs a `DROP` that a stop of all nodes interrupts, and an empty file for each failed creation until its result expires.
 
-**Open.** A write that a read-only node cancelled has no trace and commits.
+**Failures without a trace.** A write that a read-only node cancelled committed after such a rollback, and so did one whose marker the lake refused. Such a failure now deletes the object `shoal-write-generation`,
+whose stored version each write's header has. A rollback of objects leaves it missing or stores it anew, so a node that never saw the accepting one reports `40003`.
+A write whose first step was in the backup ignored its failure marker, and committed files that had been deleted. It now ends with `40003` too.
+That costs a third `HEAD` for each write, and `40003` for the writes that run during such a failure if all nodes then stop.
+
+**Open.** A rollback of the whole volume restores that object exactly, and the lake is unchanged. The next node then sees what it would after a crash of all nodes, which a write must survive.
+The takeover timeout ends the write if the snapshot is over 60 s old.
 
 **Rejected.** The URL alone misses a restore in place. Requiring a node that has run since the accept would end every write with `40003` after a restart of all nodes.
 

@@ -21,13 +21,10 @@ Java checks that the target is absent and then renames, so no request of another
 A temporary file may also be left behind, so the wait needs a limit. That left a rename of over 5 s to overwrite a confirmed commit.
 Now a node that may write deletes such a file, which makes Java's rename fail and its commit repeat, and reads the table again. Other nodes confirm nothing until then.
 On a local disk that is atomic (`test_stalled_rename_cannot_overwrite_a_confirmed_commit`; not run with Java itself). It costs 5 s once for each abandoned temporary file, and 10 s on an object store, where a node needs the right to delete it.
-**Open:** an object store's rename is a copy, and a copy that has begun outlasts its source. Shoal waits 5 s for it. Never deleting would close that, but each abandoned file would then block all writes.
+An object store's rename is a copy, and a copy that has begun outlasts its source: see [the late copy](k1-late-copy.md).
 
 **K2.** REST's `dropTable` and `renameTable` have no requirements, and neither Glue's `DeleteTable` nor Hive's `drop_table` has a version. Glue has no rename either.
-There the schema is listed before and after, and the table's UUID under a new name is reported with `40003`. **Open:** if the table is dropped and created again within the
-request's latency, no trace remains. No file is deleted, so the table can be registered again.
-A later look found no detection. A conditional update to a tombstone stops only the clients that load a table before they drop it, and a limit on the request's duration misses fast races.
-Only refusing `DROP` in Glue would close it, which would break programs that the manual supports.
+There the schema is listed before and after, and the table's UUID under a new name is reported with `40003`. [A later attempt](k2-glue-drop.md) detects a recreation too.
 
 **Tests.** `writes/test_commit_races.py`, `writes/test_catalog_races.py` and `writes/test_hive_commits.py`. The second also tests Glue behind a proxy that enforces `VersionId`.
 

@@ -12,7 +12,7 @@ buffer to a spool, which it retries until it succeeds and again at its exit. Man
 
 The buffer of unlogged records, which has replicas, was not used: it drops its oldest rows, and a full store fills it with rejections.
 
-**Cost.** Those rows are lost if the node stops between the deletion and the write. That needs a store that has been full for the whole retention.
+**Cost.** Those rows are lost if the node and [its disk](d12-query-log-rows.md) are lost between the deletion and the write. That needs a store that has been full for the whole retention.
 
 **Test.** `test_store_that_is_over_its_quota_by_more_than_the_reserve_is_collected[7]` was an expected failure. It now also checks the row.
 
@@ -38,3 +38,6 @@ Only deletions and reads remain there, and they cannot decide between a paused d
   But a hedged write of the permit can create it again after its deletion, and a confirmed result would then lack its files.
 - A larger reserve only moves the threshold, since a store that checks its quota against cached totals can exceed it by any amount.
 - A default `--result-storage-limit` prevents it only below the store's capacity, which S3's API does not tell.
+
+A later look added two, and built neither. Deleting the files once their owner has cancelled frees the store, but a manifest that is in flight can then win, and its confirmed rows are gone.
+Keeping a copy of the files until the cancel has won needs the space again if it loses. The first design above also misses the expected failure, whose store fills after the intent.

@@ -16,10 +16,10 @@
 
 **Found** in the manual. The takeover queued behind that lock, and failed with `40001` after 60 s.
 
-**Fix.** A lock's `agentInfo` has the write's ID. A node that has waited 5 s for a lock of its own write sends its conditional request under that lock. Whoever sees the write applied releases its locks.
+**Fix.** A lock's `agentInfo` has the write's ID. A node that has waited 5 s for a lock of its own write sends its conditional request under that lock. Whoever ends a write that has a request without a reply releases its locks, also those of a rename or a failure.
 
 **Rejected.** Releasing the lock first. The lost node's request may be pending, and a writer that relies on the lock alone would overwrite it.
 
-**Cost.** One `show_locks` after each wait of 5 s, and after each commit that was confirmed by a read. The lock of a rename, or of a write that fails after the takeover, still waits for `hive.txn.timeout`.
+**Cost.** One `show_locks` after each wait of 5 s, and after each such write.
 
-**Test.** `test_takeover_commits_despite_the_lock_of_a_lost_node`.
+**Test.** `test_takeover_commits_despite_the_lock_of_a_lost_node`, and the two `test_takeover_releases_the_lock_…`.

@@ -13,5 +13,12 @@ Searching by the file's directory, or by the UUID alone, was rejected: a table c
 **Cost.** About 60 bytes for each scan in a graph. If the table was dropped, each node that lacks its credentials loads up to 512 tables, for at most 10 s, before its task fails as it did.
 A node that lacks a catalog still gets its tasks, which then move on.
 
-**Still open.** A tester (a model) found that a renamed table's imported files still fail. The credentials that the search finds are kept under the former name, whose new table must not use them outside
-their directories. A fix must give each split the new name. `test_imported_file_is_read_after_its_table_is_renamed` is expected to fail.
+## Imported files of a renamed table
+
+**Found** by a tester (a model). The credentials that the search found were kept under the former name, whose new table must not use them outside their directories.
+
+**Fix.** Each split has its table's identity. A read uses the credentials of the name that the search found for it, while those still have that identity.
+
+**Cost.** 16 bytes for each split in memory. A delete file outside the table's directories is still read under the former name.
+
+**Test.** `test_imported_file_is_read_after_its_table_is_renamed`.

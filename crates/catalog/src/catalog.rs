@@ -480,6 +480,13 @@ impl TableVersions {
         }
     }
 
+    /// Returns whether `version` selects the current snapshot of an Iceberg table.
+    pub fn selects_current_snapshot(&self, version: &TableVersion) -> bool {
+        let Format::Iceberg(metadata, _) = &self.format else { return false };
+        let selections = [version, &TableVersion::Current].map(|it| metadata.select_snapshot(it));
+        matches!(selections, [Ok(Some(selected)), Ok(Some(current))] if std::ptr::eq(selected, current))
+    }
+
     /// Returns the Unix time by which this version was committed, by the store's clock, if the format has commits.
     pub async fn find_commit_time_ms(&self) -> Result<Option<i64>> {
         match &self.format {

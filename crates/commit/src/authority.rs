@@ -10,13 +10,16 @@ use shoal_ledger::{QueryHeader, WriteMarker};
 
 use crate::CommitEnvironment;
 use crate::observation::{has_all_snapshots_from, has_snapshot};
-use crate::steps::History;
+use crate::protocol::apply_timeout;
+use crate::steps::{History, Step};
 
 /// An empty file in the directory of a write that has failed, until its query expires.
 pub const FAILURE_MARKER_NAME: &str = "_shoal-failed";
 
 /// If the lake is unavailable for this long, the ledger counts as unverified.
 const TRACE_SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
+/// If the lake is unavailable for this long, a commit that has begun continues.
+const FAILURE_SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// The lake's clock may be this far ahead of the ledger's without a dropped table's manifests counting as new.
 const CLOCK_SKEW_MARGIN: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -54,18 +57,26 @@ async fn may_be_rolled_back(
     else {
         return Ok(false);
     };
+    let mut history = History { ledger, query_id: header.query_id, steps: Vec::new() };
+    history.read_steps().await?;
+    if history.has_ended() {
+        return Ok(false);
+    } else if !history.steps.is_empty() {
+        // The commit has begun, so only the trace of a failure shows a lost step. That follows the last step.
+        let search = has_failure_trace(environment, header, marker);
+        if apply_timeout(ledger, header, FAILURE_SEARCH_TIMEOUT, search).await != Ok(true) {
+            return Ok(false);
+        }
+        return history.read_steps().await.map(|()| !history.has_ended());
+    }
     let deadline = ledger.get_uptime() + TRACE_SEARCH_TIMEOUT;
     loop {
         let traces = has_traces(environment, header, marker).await;
-        if traces == Ok(false) {
+        // Each trace follows the first step, so that is read last.
+        if traces == Ok(false)
+            || ledger.read_write_step::<Step>(header.query_id, 0).await?.is_some()
+        {
             return Ok(false);
-        }
-        // Each trace follows the first step, and that of a failure the last, so the steps are read last.
-        let has_failed = has_failure_trace(environment, header, marker).await == Ok(true);
-        let mut history = History { ledger, query_id: header.query_id, steps: Vec::new() };
-        history.read_steps().await?;
-        if !history.steps.is_empty() {
-            return Ok(has_failed && !history.has_failed() && history.get_outcome().is_none());
         } else if !traces.is_err_and(|it| it.kind.is_transient()) || ledger.get_uptime() > deadline
         {
             return Ok(true);

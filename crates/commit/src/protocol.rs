@@ -110,7 +110,9 @@ impl<E: CommitEnvironment> Commit<'_, E> {
             observe_catalog(environment, &self.plan, &requests, !self.files.is_empty(), can_write);
         let (observation, table) = match self.limit_call(observed).await {
             Ok(observed) => observed,
-            Err(error) => return self.handle_error(error, requests.is_empty(), self.is_late()).await,
+            Err(error) => {
+                return self.handle_error(error, requests.is_empty(), self.is_late()).await;
+            }
         };
         if let Observation::Applied = observation {
             return self.end_with_success(can_write && !requests.is_empty(), table.as_ref()).await;
@@ -361,7 +363,7 @@ async fn apply_expiry<T>(
 }
 
 /// Like [`apply_expiry`], and after `max_timeout` at the latest.
-async fn apply_timeout<T>(
+pub(crate) async fn apply_timeout<T>(
     ledger: &Ledger,
     header: &QueryHeader,
     max_timeout: Duration,

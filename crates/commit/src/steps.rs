@@ -42,7 +42,7 @@ pub(crate) struct History<'a> {
 
 impl History<'_> {
     pub(crate) async fn read_steps(&mut self) -> Result<()> {
-        while !matches!(self.steps.last(), Some(Step::Aborted(_) | Step::Ended(_)))
+        while !self.has_ended()
             && let Some(step) = self.ledger.read_write_step(self.query_id, self.steps.len()).await?
         {
             self.steps.push(step);
@@ -85,6 +85,10 @@ impl History<'_> {
             (is_unsent != Some(true)).then_some(SentRequest { sequence_number, refusal })
         };
         self.steps.iter().enumerate().filter_map(describe_request).collect()
+    }
+
+    pub(crate) fn has_ended(&self) -> bool {
+        matches!(self.steps.last(), Some(Step::Aborted(_) | Step::Ended(_)))
     }
 
     /// Returns whether the write is known never to commit.

@@ -146,7 +146,7 @@ impl ScanContext {
         {
             return Err(shoal_core::Error::internal(format!("{} is no longer cached", split.url)));
         }
-        Ok(self.storage.for_table(split.table_name.clone()))
+        Ok(self.storage.for_scan(split.table_name.clone(), split.table_identity.clone()))
     }
 
     pub(crate) async fn read_suffix(&self, split: &Split, length: u64) -> Result<Bytes> {

@@ -231,7 +231,11 @@ pub(crate) struct Loader {
 impl Loader {
     pub(crate) fn new(scan: Arc<SharedScan>, mut splits: Vec<Split>) -> Self {
         let table_name: Arc<str> = scan.spec.table_name.as_str().into();
-        splits.iter_mut().for_each(|split| split.table_name = Some(table_name.clone()));
+        let table_identity = scan.spec.table_identity.as_deref().map(Arc::from);
+        for split in &mut splits {
+            (split.table_name, split.table_identity) =
+                (Some(table_name.clone()), table_identity.clone());
+        }
         let (splits, selected, loaded) = (splits.into(), VecDeque::new(), VecDeque::new());
         Self {
             scan,

@@ -40,6 +40,9 @@ pub struct Split {
     /// The table whose vended credentials and reserve permits the reads use. The reading node sets it.
     #[serde(skip)]
     pub table_name: Option<Arc<str>>,
+    /// [`crate::ScanSpec::table_identity`], which the reading node sets too.
+    #[serde(skip)]
+    pub table_identity: Option<Arc<str>>,
     /// The estimated number of rows. It affects scheduling only.
     pub row_count: u64,
     /// The whole file's row count, if the table's metadata has one that can be trusted.
@@ -77,6 +80,7 @@ impl Split {
             row_mask: None,
             is_retired: false,
             table_name: None,
+            table_identity: None,
             group_id: None,
             deletes: Vec::new(),
         }

@@ -78,6 +78,8 @@ pub struct Storage {
     catalog: Option<Arc<str>>,
     /// See [`Self::for_table`].
     table_name: Option<Arc<str>>,
+    /// See [`Self::for_scan`].
+    table_identity: Option<Arc<str>>,
     /// See [`Self::limit_metadata_size`].
     max_metadata_bytes: u64,
 }
@@ -146,6 +148,7 @@ impl Storage {
             hidden_url: None,
             catalog: None,
             table_name: None,
+            table_identity: None,
             max_metadata_bytes: u64::MAX,
             inner: Arc::new(Inner {
                 is_hedging_enabled: true.into(),

@@ -231,7 +231,13 @@ impl Storage {
 
     /// Returns a clone whose reads may use the vended credentials of this table, and of no other.
     pub fn for_table(&self, table_name: Option<Arc<str>>) -> Self {
-        Self { table_name, ..self.clone() }
+        self.for_scan(table_name, None)
+    }
+
+    /// Like [`Self::for_table`]. If [`Self::authorize_scan`] has found `table_identity` under another name,
+    /// the reads use the credentials of that name.
+    pub fn for_scan(&self, table_name: Option<Arc<str>>, table_identity: Option<Arc<str>>) -> Self {
+        Self { table_name, table_identity, ..self.clone() }
     }
 
     /// Makes reads below the directory `url` use only the node's own credentials.
@@ -286,6 +292,7 @@ impl Storage {
             && !is_other(&grant)
         {
             table.record_grant(&grant);
+            renamed.record_grant(&grant);
         }
         Ok(())
     }
@@ -318,6 +325,20 @@ impl Storage {
             searches.entry(identity.to_owned()).or_insert_with(create_search).clone()
         };
         Some(qualify_namespace(catalog, &search.get_value().await.ok()??))
+    }
+
+    /// Returns the source of the credentials for this clone's reads of `table_name`.
+    async fn find_scanned_table(&self, table_name: &str) -> Option<Arc<VendedTable>> {
+        let table = self.get_vended_table(table_name)?;
+        if let Some(identity) = self.table_identity.as_deref()
+            && table.new_names.lock().contains_key(identity)
+            && let Some(name) = self.find_new_name(&table, table_name, identity).await
+            && let Some(renamed) = self.get_vended_table(&name)
+            && renamed.grant.get_value().await.is_ok_and(|it| it.table_identity == identity)
+        {
+            return Some(renamed);
+        }
+        Some(table)
     }
 
     fn get_vended_table(&self, table_name: &str) -> Option<Arc<VendedTable>> {
@@ -357,7 +378,7 @@ impl Storage {
             (vending.find_owner(key), vending.external_readers.read().get(directory).cloned());
         // A read that is for no table, such as a probe, repeats the access that a table had.
         let table = match &self.table_name {
-            Some(name) => self.get_vended_table(name),
+            Some(name) => self.find_scanned_table(name).await,
             None => owner.clone().or(last_reader.clone()).flatten(),
         };
         let is_internal = |table: &Arc<VendedTable>| table.find_used_grant(key).is_some();

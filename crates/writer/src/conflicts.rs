@@ -34,6 +34,9 @@ pub(crate) fn check_history(
         match snapshot.operation {
             // An expiry has removed the parent of a compaction that has none.
             SnapshotOperation::Replace if snapshot.parent_id.is_some() => {}
+            // Only a keyed write of no rows has this operation and a key.
+            SnapshotOperation::Replace
+                if snapshot.key.is_some() && snapshot.sequence_number == Some(1) => {}
             SnapshotOperation::Append
                 if level.as_str().is_some_and(|it| it.eq_ignore_ascii_case("snapshot")) => {}
             _ => break,

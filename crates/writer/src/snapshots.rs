@@ -105,6 +105,8 @@ pub(crate) async fn prepare_snapshot(
 
     let deletes = FileTotals::from_files(delete_files.values().flatten());
     let operation = match (deletes.file_count == 0, added.file_count == 0) {
+        // Other writers' conflict checks skip this operation, which changes no row.
+        (true, true) if keeps_rows => "replace",
         (true, _) if keeps_rows || parent.is_none() => "append",
         (_, true) => "delete",
         _ => "overwrite",

@@ -170,11 +170,6 @@ def test_query_is_taken_over_after_another_table_takes_its_tables_name(
         assert run_query(successor, f"SELECT * FROM query_result('{query_id}')") == [(1,)]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=(psycopg.errors.InsufficientPrivilege, psycopg.errors.UndefinedFile),
-    reason="the credentials of the new name cover only the table's own directories",
-)
 def test_imported_file_is_read_after_its_table_is_renamed(lake):
     server = lake.server.rest_server
     server.credential_lifetime_seconds = 0

@@ -210,6 +210,7 @@ def test_failure_does_not_wait_for_the_deletion_of_files(cluster, connection, ta
         ("db.{0}", [1, 2]),
         ("db.{0} FOR VERSION AS OF 'main'", [1, 2]),
         ("alias.db.{0}", [1, 2]),
+        ("db.{0} FOR TIMESTAMP AS OF now()", [1, 2]),
         ("(VALUES (1)) v(id)", [11]),
         ("db.{0} FOR VERSION AS OF {1}", [11]),
     ],
@@ -228,10 +229,38 @@ def test_replacement_conflicts_if_it_has_read_the_current_rows(
     assert (is_conflict, list_ids(cluster, table)) == (expected == [1, 2], expected)
 
 
+def test_repeatable_read_of_another_name_conflicts_with_a_replacement(cluster, connection, table):
+    connection.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE alias.db.{table}")
+    cluster.connect(1).execute(f"INSERT INTO db.{table} VALUES (2)")
+    with pytest.raises(errors.SerializationFailure):
+        connection.execute(f"CREATE OR REPLACE TABLE db.{table} AS TABLE alias.db.{table}")
+
+
+@pytest.mark.parametrize("source", ["SELECT 1 AS id", "SELECT 1 AS id WHERE false"])
+def test_keyed_write_of_no_rows_conflicts_with_no_row_change(cluster, connection, table, source):
+    table, other = f"{table}_new", cluster.nodes[1]
+    connection.execute(f"CREATE TABLE db.{table} AS {source}")
+    sql = f"""MERGE INTO db.{table} t USING (VALUES (1)) s(id) ON t.id = s.id
+        WHEN MATCHED THEN UPDATE SET id = 2 WHEN NOT MATCHED THEN INSERT VALUES (2)"""
+    with (
+        ThreadPoolExecutor() as executor,
+        cluster.proxy.hold_uploads(".parquet") as wait_for_upload,
+    ):
+        merge = executor.submit(connection.execute, sql)
+        wait_for_upload()
+        query_id = submit_query(
+            other, f"DELETE FROM db.{table} WHERE id = 7", idempotency_key=table
+        )
+        assert call_api(other, f"/v1/queries/{query_id}/result").json()["rows"] == [[0]]
+    assert (merge.result().rowcount, list_ids(cluster, table)) == (1, [2])
+
+
 def test_table_is_replaced_from_an_old_copy_with_its_uuid(cluster, connection, table):
     shutil.copytree(cluster.lake / table, cluster.lake / f"{table}_copy")
     connection.execute(f"INSERT INTO db.{table} VALUES (2)")
     connection.execute(f"CREATE OR REPLACE TABLE db.{table} AS TABLE db.{table}_copy")
+    connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    connection.execute(f"CREATE OR REPLACE TABLE db.{table} AS TABLE db.{table}_copy; COMMIT")
     assert list_ids(cluster, table) == [1]
 
 

@@ -64,7 +64,7 @@ pub(crate) struct SnapshotRecorder<'a> {
     /// If two tables have one key, the table with row identities counts.
     pub(crate) changed_snapshots: Mutex<Snapshots>,
     /// The UUID's hash of each table whose current rows the query reads, with its key in
-    /// `changed_snapshots`, unless it names their branch.
+    /// `changed_snapshots`, unless it names their branch or a time.
     pub(crate) current_reads: Mutex<BTreeSet<(u64, Option<String>)>>,
     /// The tables and views whose grants the query needed.
     pub(crate) names: Mutex<BTreeSet<ObjectName>>,
@@ -279,7 +279,12 @@ impl<'a> SnapshotRecorder<'a> {
         let is_current = name.version == TableVersion::Current;
         if let CatalogObject::Table(versions) = &object
             && let Some(hash) = versions.find_uuid_hash()
-            && (is_current || matches!(&name.version, TableVersion::Named(it) if it == "main"))
+            && match &name.version {
+                TableVersion::Current => true,
+                TableVersion::Named(branch) => branch == "main",
+                TableVersion::AsOf { .. } => versions.selects_current_snapshot(&name.version),
+                TableVersion::Snapshot(_) => false,
+            }
         {
             self.current_reads.lock().insert((hash, is_current.then(|| name.to_string())));
         }

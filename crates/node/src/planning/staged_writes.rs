@@ -2,14 +2,16 @@
 
 use arrow::datatypes::SchemaRef;
 use futures::FutureExt;
-use shoal_catalog::CatalogObject;
+use shoal_catalog::{Catalog, CatalogObject};
 use shoal_core::{Error, ErrorKind, Result, TableVersion, format_table_name};
 use shoal_server::QueryRequest;
 use shoal_sql::{
     CHANGE_LOG_TABLE, OnCommit, OnConflict, ROW_IDENTITY_SUFFIX, STAGED_TABLE, Session, StagedKind,
-    StagedPhase, StagedWrite, TEMPORARY_NAMESPACE, TableName, TemporaryObjects, Write, WriteAction,
+    StagedPhase, StagedWrite, TEMPORARY_NAMESPACE, TableName, TableState, TemporaryObjects, Write,
+    WriteAction,
 };
 use shoal_writer::SavedRows;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::QueryPlanner;
 use super::resolver::SnapshotRecorder;
@@ -70,6 +72,9 @@ impl QueryPlanner {
         let search_path = (write.name.len() == 1).then(|| session.qualify_search_path());
         let staged = StagedWrite { search_path, namespace, name, base: prepared.base, kind, phase };
         check_pinned_snapshot(session, &staged).await?;
+        if let Some(base) = staged.base.as_ref().filter(|_| staged.kind.discards_table()) {
+            check_pinned_aliases(&self.tables.catalog, session, base).await?;
+        }
         objects.staged_write = Some(staged.into());
         Ok(objects)
     }
@@ -100,9 +105,45 @@ async fn check_pinned_snapshot(session: &Session, staged: &StagedWrite) -> Resul
     {
         return Ok(());
     }
-    let name = format_table_name(&key.0, &key.1);
+    Err(report_changed_table(&key.0, &key.1))
+}
+
+/// Like [`check_pinned_snapshot`], for any name under which the transaction has read the UUID of `base`.
+/// A name that still has the snapshot that was read is that of a copy.
+pub(super) async fn check_pinned_aliases(
+    catalog: &Catalog,
+    session: &Session,
+    base: &TableState,
+) -> Result<()> {
+    let read_snapshot_id = async |object| match object {
+        CatalogObject::Table(table)
+            if table.find_uuid_hash() == Some(xxh3_64(base.uuid.as_bytes())) =>
+        {
+            Result::<_>::Ok(Some(table.load_table(&TableVersion::Current).await?.get_snapshot_id()))
+        }
+        _ => Ok(None),
+    };
+    let objects = session.get_pinned_objects().map(|it| it.list_objects()).unwrap_or_default();
+    for ((namespace, name), object) in objects {
+        let Some(pinned_id) = read_snapshot_id(object).await?.filter(|it| *it != base.snapshot_id)
+        else {
+            continue;
+        };
+        let current_id = match catalog.pin_object(&namespace, &name).await {
+            Err(Error { kind: ErrorKind::UndefinedTable, .. }) => None,
+            current => read_snapshot_id(current?).await?,
+        };
+        if current_id != Some(pinned_id) {
+            return Err(report_changed_table(&namespace, &name));
+        }
+    }
+    Ok(())
+}
+
+fn report_changed_table(namespace: &str, name: &str) -> Error {
+    let name = format_table_name(namespace, name);
     let message = format!("another transaction has changed \"{name}\" since this one read it");
-    Err(Error::new(ErrorKind::WriteConflict, message))
+    Error::new(ErrorKind::WriteConflict, message)
 }
 
 fn report_unsupported_write(write: &Write) -> Error {

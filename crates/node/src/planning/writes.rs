@@ -18,6 +18,7 @@ use shoal_writer::{PreparedWrite, Writer, create_result_schema};
 
 use super::QueryPlanner;
 use super::resolver::SnapshotRecorder;
+use super::staged_writes::check_pinned_aliases;
 use super::temporary_writes::find_temporary_columns;
 use crate::submission::service::hash_idempotency_key;
 
@@ -127,6 +128,11 @@ impl QueryPlanner {
             }
             None => Arc::new(EmptyExec::new(Arc::new(Schema::empty()))),
         };
+        if let (WriteAction::CreateTable { .. }, Some(base)) = (&write.action, &prepared.base)
+            && !tables.current_reads.lock().is_empty()
+        {
+            check_pinned_aliases(&self.tables.catalog, session, base).await?;
+        }
         if let Some(changes) = session.get_batched_changes() {
             *tables.changed_snapshots.lock() = changes.read_snapshots.clone();
         }

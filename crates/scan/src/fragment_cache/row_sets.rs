@@ -87,7 +87,12 @@ impl RowSetReader {
         } else if context.cache.get_footer(context.get_file_key(split)).is_none() {
             let table_name = &self.scan.get_spec().table_name;
             context.authorize_scan(self.scan.get_spec(), split).await?;
-            let split = Split { table_name: Some(table_name.as_str().into()), ..split.clone() };
+            let table_identity = self.scan.get_spec().table_identity.as_deref().map(Into::into);
+            let split = Split {
+                table_name: Some(table_name.as_str().into()),
+                table_identity,
+                ..split.clone()
+            };
             Box::pin(open_file(context, &split, |_| ready(true))).await?;
         }
         Ok(self.describe_ranges(context, split).iter().all(|(.., selected)| !selected.is_empty()))
