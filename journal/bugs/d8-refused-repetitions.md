@@ -4,7 +4,7 @@
 
 | Bug | Cause | Fix | Test in `writes/test_keyed_writes.py` |
 |---|---|---|---|
-| A repetition was refused, and the first request's accept record then arrived | A key with a binding and no query counted as unused | It gives `40003`. After 60 s the refusal replaces the binding | `test_repetition_fails_only_if_a_stalled_request_cannot_commit` |
+| A repetition was refused, and the first request's accept record then arrived | A key with a binding and no query counted as unused | It gives `40003`. After 60 s the refusal replaces the binding, and at once if that is its own, which at first turned `53000` into `40003` | `test_repetition_fails_only_if_a_stalled_request_cannot_commit` |
 | The same, while the first request was planned | A refusal left no record | It takes the key's next generation, so the first request's binding fails | The same |
 | `shoal sql` printed the refusal of its second attempt | It forgot the first | A write ends with `40003` after an attempt without a reply. It also repeats a request after `40003` | `test_shell_reports_an_attempt_that_may_commit` |
 | A client that reattached got `58030` | A node knew only the writes that it had accepted | A write's ID says that it is one | `test_reattach_to_a_write_without_the_ledger_has_an_unknown_outcome` |

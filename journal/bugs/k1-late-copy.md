@@ -5,7 +5,7 @@
 **Cause.** The copy has no condition, and Shoal confirmed a commit in a version that it could still overwrite.
 
 **Fix.** A rename's base precedes its temporary file, so its target is at most the current version plus one. Before the deletion, a node records that number in an empty marker.
-Until the table has a higher version, no write commits, and any node that may write adds versions without changes. Readers take the highest version, so the copy no longer matters to Shoal's commits.
+Until the table has a higher version, no write commits, and any node that may write adds versions without changes, 5 s after it first saw the marker. At first only the deleting node waited, so a second writer cut that time short, as a tester (a model) found. Readers take the highest version, so the copy no longer matters to Shoal's commits.
 The copy's own commit is then lost. Each later write compares the time in the two exposed versions with their successors' logs, and fails with `XX001` until an operator deletes the marker.
 
 **Rejected.** Completing the rename for its writer makes the late copy harmless. But a writer that has not yet checked its target then sees a conflict, and repeats or cleans up a commit that has applied.

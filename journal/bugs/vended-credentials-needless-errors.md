@@ -17,7 +17,7 @@ A node that lacks a catalog still gets its tasks, which then move on.
 
 **Found** by a tester (a model). The credentials that the search found were kept under the former name, whose new table must not use them outside their directories.
 
-**Fix.** Each split has its table's identity. A read uses the credentials of the name that the search found for it, while those still have that identity.
+**Fix.** Each split has its table's identity. A read uses the credentials of the name that the search found for it, while those still have that identity. A manifest that is refused or missing starts the search too, and is read once more.
 
 **Cost.** 16 bytes for each split in memory. A delete file outside the table's directories is still read under the former name.
 

@@ -123,12 +123,16 @@ pub trait CommitEnvironment: Send + Sync {
         base: Option<Self::Object>,
     ) -> Result<Self::Request>;
 
-    /// Sends `request`. Like a proxy, it may repeat the request at once.
+    /// Sends `request`, at most once.
     async fn send_request(&self, plan: &WritePlan, request: &Self::Request) -> Reply;
 
     /// Completes or undoes a request of `plan` that the catalog could not make conditional. Any node
-    /// may repeat the call. Returns the request's outcome if this call has decided it.
-    async fn settle_request(&self, _plan: &WritePlan) -> Result<Option<Result<()>>> {
+    /// may repeat the call. Returns the request's outcome if this call has decided it. With `is_late`, no call follows.
+    async fn settle_request(
+        &self,
+        _plan: &WritePlan,
+        _is_late: bool,
+    ) -> Result<Option<Result<()>>> {
         Ok(None)
     }
 

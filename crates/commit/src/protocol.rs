@@ -96,7 +96,7 @@ impl<E: CommitEnvironment> Commit<'_, E> {
         let requests = self.history.list_sent_requests();
         let can_write = self.authority == Authority::Write;
         if can_write && !requests.is_empty() {
-            match self.limit_call(environment.settle_request(&self.plan)).await {
+            match self.limit_call(environment.settle_request(&self.plan, is_late)).await {
                 Ok(None) => {}
                 Ok(Some(Ok(()))) => return self.end_with_success(true, None).await,
                 Ok(Some(Err(error))) => {

@@ -189,14 +189,22 @@ impl Ledger {
             && self.measure_elapsed(binding.bound_at).min(wall_age) < binding.retention / 2
     }
 
-    /// Records that the write `query_id` with the key `hash` was refused before its accept, unless the key
-    /// has a query. Returns `None` if another submission has just bound the key, and may still be accepted.
-    pub async fn refuse_key(&self, hash: QueryId, query_id: QueryId) -> Result<Option<Lookup>> {
+    /// Records under the new `query_id` that a write with the key `hash` was refused before its accept, unless the key
+    /// has a query. `refused_id` is that write's own ID, if it has sent no accept record.
+    /// Returns `None` if another submission has just bound the key, and may still be accepted.
+    pub async fn refuse_key(
+        &self,
+        hash: QueryId,
+        query_id: QueryId,
+        refused_id: Option<QueryId>,
+    ) -> Result<Option<Lookup>> {
         let (key, lookup) = self.look_up_key(hash).await?;
         if !matches!(lookup, Lookup::Unknown) {
             return Ok(Some(lookup));
         } else if key.latest_binding.is_some_and(|(_, it)| {
-            !it.is_refusal && self.measure_elapsed(it.bound_at) < ACCEPT_WAIT
+            !it.is_refusal
+                && Some(it.query_id) != refused_id
+                && self.measure_elapsed(it.bound_at) < ACCEPT_WAIT
         }) {
             return Ok(None);
         }

@@ -1,7 +1,7 @@
 //! Gives the commit protocol its catalog, and the content of each request to that.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -26,8 +26,6 @@ const MAX_CONCURRENT_DELETIONS: usize = 16;
 const MAX_AWAITED_DELETION_COUNT: usize = 64;
 /// A write's outcome waits this long for its cleanup, which then continues in the background.
 const CLEANUP_WAIT: Duration = Duration::from_secs(2);
-const FIRST_CREATION_RETRY_DELAY: Duration = Duration::from_millis(100);
-const CREATION_RETRY_PERIOD: Duration = Duration::from_secs(5);
 
 /// A request that is about to be sent.
 pub struct PreparedChange {
@@ -184,7 +182,7 @@ impl CommitEnvironment for Writer {
         let updates = prepared.updates.clone();
         let change = match (&plan.change, prepared.base.as_ref()) {
             (Change::CreateTable { staged, .. }, _) => {
-                return convert_reply(self.send_creation(plan, staged, &updates).await);
+                CatalogChange::CreateTable { staged, updates }
             }
             (Change::UpdateTable { .. }, Some(base)) => {
                 CatalogChange::UpdateTable { base, updates }
@@ -208,11 +206,11 @@ impl CommitEnvironment for Writer {
         convert_reply(self.committer.apply_change(&plan.namespace, &plan.name, change).await)
     }
 
-    async fn settle_request(&self, plan: &WritePlan) -> Result<Option<Result<()>>> {
+    async fn settle_request(&self, plan: &WritePlan, is_late: bool) -> Result<Option<Result<()>>> {
         let WritePlan { namespace, name, .. } = plan;
         match &plan.change {
             Change::Drop { uuid, .. } if self.committer.drops_unconditionally(namespace) => {
-                self.finish_guarded_drop(plan, uuid).await
+                self.finish_guarded_drop(plan, uuid, is_late).await
             }
             Change::UpdateTable { .. }
                 if self.committer.revoke_stray_commit(namespace, name, plan.id).await? =>
@@ -321,36 +319,6 @@ impl CommitEnvironment for Writer {
             Ok(())
         });
         if is_awaited { task.await.map_err(report_encoding_error)? } else { Ok(()) }
-    }
-}
-
-impl Writer {
-    /// Repeats the conditional request after an early error, as a proxy may. A later repetition could
-    /// revive a table that was created and dropped meanwhile.
-    async fn send_creation(
-        &self,
-        plan: &WritePlan,
-        staged: &Value,
-        updates: &[Value],
-    ) -> CommitResult {
-        let (WritePlan { namespace, name, .. }, started_at) = (plan, Instant::now());
-        let send = || {
-            let change = CatalogChange::CreateTable { staged, updates: updates.to_vec() };
-            self.committer.apply_change(namespace, name, change)
-        };
-        let (reply, mut delay) = (send().await, FIRST_CREATION_RETRY_DELAY);
-        while matches!(reply, Err(CommitError::Uncertain(_)))
-            && started_at.elapsed() + delay < CREATION_RETRY_PERIOD
-            && matches!(self.committer.load_object(namespace, name).await, Ok(None))
-        {
-            tokio::time::sleep(delay).await;
-            delay *= 2;
-            // Another reply says nothing of the first request.
-            if send().await.is_ok() {
-                return Ok(());
-            }
-        }
-        reply
     }
 }
 

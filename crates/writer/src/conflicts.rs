@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use serde_json::Value;
+use shoal_catalog::find_item;
 use shoal_commit::WritePlan;
 use shoal_core::{Error, ErrorKind, Result, SnapshotEntry, SnapshotOperation, TableVersion};
 
@@ -23,6 +24,14 @@ pub(crate) fn check_history(
     let level =
         &metadata["properties"][format!("write.{}.isolation-level", plan.command.to_lowercase())];
     let mut id = metadata["current-snapshot-id"].as_i64().filter(|it| *it != -1);
+    // The table had no rows and has none, as after a keyed write of no rows.
+    let current =
+        find_item(&metadata["snapshots"], "snapshot-id", &metadata["current-snapshot-id"]);
+    if read_snapshot_id.is_none()
+        && current.is_some_and(|it| it["summary"]["total-data-files"] == "0")
+    {
+        return Ok(());
+    }
     let mut unvisited = HashMap::<_, _>::from_iter(snapshots.iter().map(|it| (it.id, it)));
     loop {
         if id == read_snapshot_id {
@@ -34,9 +43,6 @@ pub(crate) fn check_history(
         match snapshot.operation {
             // An expiry has removed the parent of a compaction that has none.
             SnapshotOperation::Replace if snapshot.parent_id.is_some() => {}
-            // Only a keyed write of no rows has this operation and a key.
-            SnapshotOperation::Replace
-                if snapshot.key.is_some() && snapshot.sequence_number == Some(1) => {}
             SnapshotOperation::Append
                 if level.as_str().is_some_and(|it| it.eq_ignore_ascii_case("snapshot")) => {}
             _ => break,

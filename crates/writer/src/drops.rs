@@ -4,16 +4,11 @@
 //! name, so the UUID that is read there is that of the object which is then dropped. Any other object
 //! gets its name back. Without renames, `unguarded_drops` detects a drop of the wrong object.
 
-use std::time::Duration;
-
 use shoal_catalog::{CatalogChange, CommitError, CommitResult, StoredObject};
 use shoal_commit::WritePlan;
 use shoal_core::{Error, ErrorKind, Result};
 
 use crate::Writer;
-
-/// If the catalog still fails a drop after these delays, the object gets its name back.
-const DROP_RETRY_DELAYS_MS: [u64; 4] = [100, 400, 1000, 2500];
 
 fn format_private_name(plan: &WritePlan) -> String {
     format!("shoal_dropped_{:016x}", plan.id)
@@ -51,33 +46,29 @@ impl Writer {
     }
 
     /// Drops the object under the private name of `plan` if it has `uuid` and the expected fields, and otherwise renames it back.
-    /// Returns `None` if there is no such object.
+    /// So it does after any failed drop if `is_late`. Returns `None` if there is no such object.
     pub(crate) async fn finish_guarded_drop(
         &self,
         plan: &WritePlan,
         uuid: &str,
+        is_late: bool,
     ) -> Result<Option<Result<()>>> {
         let WritePlan { namespace, name, .. } = plan;
         let private_name = format_private_name(plan);
-        let mut delays_ms = DROP_RETRY_DELAYS_MS.into_iter();
-        let (base, cause) = loop {
-            let Some(base) = self.committer.load_object(namespace, &private_name).await? else {
-                return Ok(None);
-            };
-            if base.get_uuid() != uuid || !plan.has_expected_fields(&base.metadata) {
-                break (base, report_replacement(plan));
-            }
+        let Some(base) = self.committer.load_object(namespace, &private_name).await? else {
+            return Ok(None);
+        };
+        let cause = if base.get_uuid() == uuid && plan.has_expected_fields(&base.metadata) {
             let change = CatalogChange::Drop { base: &base, may_purge: true };
-            let Err(error) = self.committer.apply_change(namespace, &private_name, change).await
-            else {
-                return Ok(Some(Ok(())));
-            };
-            // A late request names the private name, so it cannot drop an object that has left that.
-            let error = error.into_error();
-            match delays_ms.next().filter(|_| !is_permanent(&error)) {
-                Some(delay_ms) => tokio::time::sleep(Duration::from_millis(delay_ms)).await,
-                None => break (base, error),
+            let reply = self.committer.apply_change(namespace, &private_name, change).await;
+            match reply.map_err(CommitError::into_error) {
+                Ok(()) => return Ok(Some(Ok(()))),
+                // A pending request has the private name, so it cannot drop an object that has left that.
+                Err(error) if is_late || is_permanent(&error) => error,
+                Err(error) => return Err(error),
             }
+        } else {
+            report_replacement(plan)
         };
         let rename = CatalogChange::Rename { base: &base, namespace, name, write_id: plan.id };
         match self.committer.apply_change(namespace, &private_name, rename).await {

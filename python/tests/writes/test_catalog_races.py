@@ -10,7 +10,7 @@ from dataclasses import replace
 
 import pyarrow as pa
 import pytest
-from psycopg import Error, errors
+from psycopg import errors
 from pyiceberg.schema import Schema
 
 from shoal_faults.http_proxy import repeat_request, run_proxy
@@ -20,6 +20,7 @@ from support.local_nodes import call_api, submit_query
 from support.nodes import wait_until
 from support.writable_clusters import WritableCluster, run_writable_cluster
 from support.writable_rest_catalog import WritableRestServer
+from writes.test_ledger_copies import age_commit, kill_nodes, wait_for_status
 
 
 @pytest.fixture(scope="module")
@@ -299,13 +300,28 @@ def test_drop_in_a_transaction_spares_a_commit_during_its_own(cluster, connectio
     assert list_ids(cluster, name) == [1, 2]
 
 
-@pytest.mark.parametrize(("status", "sqlstate"), [(403, "42501"), (409, "40001"), (500, "58030")])
-def test_refused_drop_leaves_the_table_under_its_name(cluster, connection, status, sqlstate):
+def test_refused_drop_leaves_the_table_under_its_name(cluster, connection):
+    name = create_table(cluster, 1)
+    cluster.proxy.intercept = lambda it: (403, {}, b"{}") if it.method == "DELETE" else None
+    with pytest.raises(errors.InsufficientPrivilege):
+        connection.execute(f"DROP TABLE {name}")
+    assert list_ids(cluster, name) == [1]
+
+
+@pytest.mark.parametrize(("status", "sqlstate"), [(409, "40001"), (500, "58030")])
+def test_drop_that_keeps_failing_leaves_the_table_under_its_name(
+    binary_directory, tmp_path, cluster, status, sqlstate
+):
     name = create_table(cluster, 1)
     cluster.proxy.intercept = lambda it: (status, {}, b"{}") if it.method == "DELETE" else None
-    with pytest.raises(Error) as error:
-        connection.execute(f"DROP TABLE {name}")
-    assert (error.value.sqlstate, list_ids(cluster, name)) == (sqlstate, [1])
+    with WritableCluster(binary_directory, tmp_path, cluster.server) as other:
+        with cluster.proxy.hold_requests(lambda it: it.method == "DELETE") as paths:
+            query_id = submit_query(other.start_node(), f"DROP TABLE {name}")
+            wait_until(lambda: paths)
+            kill_nodes(other)
+        age_commit(tmp_path / "ledger", query_id, 53)
+        error = wait_for_status(other.start_node(), query_id)["error"]
+    assert (error["code"], list_ids(cluster, name)) == (sqlstate, [1])
 
 
 @pytest.mark.parametrize("status", [409, 500])

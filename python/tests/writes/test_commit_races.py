@@ -76,12 +76,6 @@ def test_refusal_of_an_applied_commit_is_a_success(cluster, connection, table):
     assert list_ids(cluster, table) == [1, 2]
 
 
-def test_creation_is_repeated_after_an_error_of_the_store(cluster, connection, table):
-    has_arrived = intercept_commit(cluster, lambda _: (503, {}, b""))
-    connection.execute(f"CREATE TABLE db.{table}_new AS SELECT 3 AS id")
-    assert has_arrived.is_set() and list_ids(cluster, f"{table}_new") == [3]
-
-
 def test_manifests_of_an_overtaken_commit_are_deleted(cluster, connection, table):
     def commit_first(_):
         cluster.connect(1).execute(f"INSERT INTO db.{table} VALUES (3)")
@@ -183,7 +177,10 @@ def test_copy_that_stalls_for_an_hour_is_reported(cluster, connection, table):
 def test_next_write_supersedes_the_versions_of_a_lost_nodes_marker(cluster, connection, table):
     directory = cluster.lake / table / "metadata"
     (directory / f"{uuid.uuid4()}.2.aborted").touch()
+    started_at = time.monotonic()
     connection.execute(f"INSERT INTO db.{table} VALUES (2)")
+    # The copy has 5 s to keep its own commit.
+    assert time.monotonic() - started_at > 5
     shutil.copy(directory / "v1.metadata.json", directory / "v2.metadata.json")
     assert list_ids(cluster, table) == [1, 2]
 

@@ -58,6 +58,12 @@ def wait_for_status(node, query_id):
     return call_api(node, f"/v1/queries/{query_id}").json()
 
 
+def age_commit(ledger_directory, query_id, seconds):
+    (step,) = ledger_directory.rglob(f"{query_id}.step-0")
+    started_at = int(re.search(r'"started_at":(\d+)', step.read_text())[1])
+    step.write_text(step.read_text().replace(f":{started_at}", f":{started_at - seconds * 10**6}"))
+
+
 def back_up_running_insert(cluster, is_cancelled, sql=INSERT):
     node = cluster.start_node(environment=cluster.proxied)
     cluster.connect().execute("CREATE TABLE db.t (id int)")
@@ -376,9 +382,7 @@ def test_inherited_commit_ends_before_the_takeover_timeout(cluster):
         query_id = submit_query(node, INSERT)
         wait_for_upload()
         kill_nodes(cluster)
-    (step,) = cluster.ledger.rglob(f"{query_id}.step-0")
-    started_at = int(re.search(r'"started_at":(\d+)', step.read_text())[1])
-    step.write_text(step.read_text().replace(f":{started_at}", f":{started_at - 53 * 10**6}"))
+    age_commit(cluster.ledger, query_id, 53)
     assert "40003" in str(wait_for_status(cluster.start_node(), query_id).get("error"))
 
 

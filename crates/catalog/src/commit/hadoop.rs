@@ -167,6 +167,7 @@ impl Committer for HadoopCommitter {
         let mut temporary_urls = table.pending_urls.clone();
         temporary_urls.retain(|url| table.abort_markers.iter().all(|it| it.url != *url));
         if temporary_urls.is_empty() {
+            self.pending_renames.wait_for_copies(&table.pending_urls).await;
             // The next load shows whether a version without changes has superseded this one.
             let change = CatalogChange::UpdateTable { base: table, updates: Vec::new() };
             return match self.apply_change(namespace, name, change).await {

@@ -23,7 +23,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A directory with more keys is listed by their first digit, concurrently.
 const MAX_SINGLE_LISTING_KEYS: usize = 900;
 
-/// When this node first listed each temporary file, by its URL.
+/// When this node first listed each temporary file or marker, by its URL.
 #[derive(Default)]
 pub(super) struct PendingRenames(Mutex<HashMap<String, Instant>>);
 
@@ -64,11 +64,15 @@ impl PendingRenames {
     pub(super) async fn abort_renames(&self, storage: &Storage, urls: &[String]) -> Result<()> {
         try_join_all(urls.iter().map(|url| storage.delete_object(url))).await?;
         self.0.lock().retain(|url, _| !urls.contains(url));
-        // A copy that has begun keeps its commit if it arrives in this time.
-        if urls.iter().any(|url| storage.find_local_path(url).is_none()) {
-            tokio::time::sleep(RENAME_TIMEOUT).await;
-        }
         Ok(())
+    }
+
+    /// Waits for the copies of the deleted files whose markers have `urls`. One that arrives keeps its commit.
+    pub(super) async fn wait_for_copies(&self, urls: &[String]) {
+        for url in urls {
+            let listed_at = *self.0.lock().entry(url.clone()).or_insert_with(Instant::now);
+            tokio::time::sleep(RENAME_TIMEOUT.saturating_sub(listed_at.elapsed())).await;
+        }
     }
 }
 

@@ -238,8 +238,24 @@ impl ManifestCache {
         let decode = move |bytes: Bytes| {
             decode(&bytes).map(Arc::new).map_err(|error| error.attach_url(&owned_url))
         };
-        let storage = self.storage.for_table(metadata.table_name.clone());
-        self.budget.decode_file(expected_size, storage.read(url), decode).await
+        let identity = metadata.format_identity();
+        let storage =
+            self.storage.for_scan(metadata.table_name.clone(), identity.as_deref().map(Into::into));
+        let read = async {
+            match (storage.read(url).await, &metadata.table_name) {
+                // The table may have been renamed, so that its name has no credentials for the file.
+                (
+                    Err(Error {
+                        kind: ErrorKind::PermissionDenied | ErrorKind::MissingFile, ..
+                    }),
+                    Some(name),
+                ) if storage.authorize_scan(name, identity.as_deref(), url).await.is_ok() => {
+                    storage.read(url).await
+                }
+                (result, _) => result,
+            }
+        };
+        self.budget.decode_file(expected_size, read, decode).await
     }
 }
 

@@ -228,6 +228,13 @@ impl TableMetadata {
         Self { table_id, table_name: Some(name), ..self }
     }
 
+    /// See [`shoal_scan::ScanSpec::table_identity`].
+    pub(super) fn format_identity(&self) -> Option<String> {
+        self.directories
+            .first()
+            .map(|it| crate::metastore::format_table_identity(self.uuid_hash, it))
+    }
+
     /// Returns the columns of each schema.
     pub(crate) fn list_column_history(&self) -> Vec<ColumnIds> {
         let get_entry =

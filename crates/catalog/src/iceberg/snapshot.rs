@@ -19,7 +19,6 @@ use super::delete_index::DeleteIndex;
 use super::schema::ColumnTypes;
 use super::{Manifest, ManifestCache, ManifestList, TableMetadata, TableSchema};
 use crate::format::{FieldIds, TableFormat, map_field_ids};
-use crate::metastore::format_table_identity;
 use crate::pruning::{Dimension, KeyRange, Predicate, compile_filters, has_same_keys};
 use crate::query_types::derive_query_type;
 use crate::scan_plan::ScanPlan;
@@ -146,11 +145,7 @@ impl PinnedSnapshot {
         let predicate = compile_filters(&plan.filters.conjuncts, &indexed_schema, &dimensions);
         let (data_indexes, delete_indexes) = select_manifests(list, &predicate);
         let delete_manifests = self.load_all_manifests(list, delete_indexes).await?;
-        plan.spec.table_identity = self
-            .metadata
-            .directories
-            .first()
-            .map(|it| format_table_identity(self.metadata.uuid_hash, it));
+        plan.spec.table_identity = self.metadata.format_identity();
         if !delete_manifests.is_empty() {
             plan.spec.table_directories = self.metadata.directories.clone();
         }

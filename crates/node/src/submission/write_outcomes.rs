@@ -76,7 +76,8 @@ impl NodeService {
             return Err(error);
         }
         // An abort would become the key's outcome, and so fail the client's repetition too.
-        let refusal = self.ledger.refuse_key(key_hash, self.create_query_id());
+        let refused_id = (!trace.may_be_accepted()).then_some(query_id);
+        let refusal = self.ledger.refuse_key(key_hash, self.create_query_id(), refused_id);
         match self.limit_resolution(refusal).await.map(|it| it.map(convert_lookup)) {
             Ok(Some(Some(progress))) => Ok(progress),
             Ok(Some(None)) if !trace.may_be_accepted() => Err(error),
