@@ -189,3 +189,27 @@ from the [query log](../docs/operations.md) and from `shoal_catalog_scan_plannin
 A new node answered its first query, of 900 files, in 0.5, 0.8 and 1.9 s.
 A first query that prunes no manifest takes 12 s. The index of
 the whole table is then 815 MB, and the process has 1.7 GB resident.
+
+## The target run at `b30e00e9`
+
+The same command as above.
+
+| Measure | Value | Target |
+|---|---|---|
+| Queries a minute | 1,933 dashboard and 82 analyst | 2,000 |
+| Wrong; failed; refused | 0, by DuckDB on every answer; 0; 13 of 30,227. The warm-up refused 163 dashboard queries | None wrong |
+| Dashboard p99 in the worst window, which is the first | **5.2 s** | Under 3 s |
+| Dashboard p99 of the five healthy minutes | **4.1 s** | |
+| p99 of the answers in each healthy minute | **4.8**, 1.9, 1.7, **4.2** and 1.6 s | |
+| The same in each of the ten minutes of faults | 1.5 to 2.6 s | |
+| Dashboard p50; p99 of whole refreshes | 0.77 s; 4.4 s | |
+| Analysts' p99, maximum | 3.4 s, 4.9 s | 99% under 60 s |
+| From start until every node knows all 400 | 4.8 s | |
+| Tasks, rows and ledger writes a query | 2,625; 1.3 billion; 2.1 | |
+| CPU a query, and of the median scan task | 5.6 s; 2.7 ms | |
+| Cores in use: nodes, stand-in, its replicas, driver | 187 of 400, 0.7, 1.2, 0.1 | |
+| Cache hits: columns, footers | 99.3%, 98.9% | |
+
+The 200 slowest queries spent most of their time waiting for the catalog and for a node to claim their tasks. The cause was not found.
+The machines share their hosts, and other benchmarks were starting or being checked on up to 77 more of them during the healthy minutes.
+The time that the hypervisor took was not recorded, so the run does not show whether the engine or the machines caused the miss.

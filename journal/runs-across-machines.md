@@ -63,3 +63,8 @@ met the 2 ms that a task should take, was prepared and not made: the budget allo
 
 **Question.** Does the brief's run on 400 nodes keep p99 under 3 s in every window with admission by measured cost, and if not, is the engine or the hypervisor the cause? One machine cannot answer that:
 the delays of the last run were in the catalog's lookups and in the claims of tasks among 400 peers. The smallest cluster has 59 machines of 8 cores. Two of them rehearse first.
+
+**Answer.** [Not quite](../docs/measurements/scale.md). The healthy minutes that took over 4 s did not recur, and the answers' p99 stayed under 2.8 s in every window. But a window allows 19 misses, and two Poisson bursts
+got 18 and 20 refusals: 128 and 144 queries arrived in 2 s, against a mean of 64, at a mean CPU use of 62% with 20 nodes slowed. The hypervisor took 2.5% on average, and over 10% of three machines.
+A query took 7.4 CPU-seconds, against 5.6 in the [earlier run](earlier-scale.md#the-target-run-at-b30e00e9). The machines differed, so that is no comparison of the commits. Nothing was changed in response.
+The rehearsal on 7 nodes showed only that the harness works: their memory cannot hold the columns, and they answered 2 of 50 queries.

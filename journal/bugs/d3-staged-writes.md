@@ -19,3 +19,6 @@ an append to a dropped table, and now expects the `40001` that the manual promis
 
 **Cost.** A staged drop or replacement fails with `40001` after any concurrent commit, a compaction included. A staged `CREATE TABLE … AS` binds its query
 once more. The query that commits has the text `COMMIT` in `system.queries`.
+
+**Two tables in one transaction.** With `search_path = a, b`, `BEGIN; DROP TABLE t; CREATE TABLE t …` drops `b.t` and creates `a.t`, and the drop was lost. It is now refused with `25001`, as any second table is:
+an atomic commit to two tables would be a new feature. The tester's case `transaction_loses_drop` expects both to apply, and still fails.

@@ -31,3 +31,5 @@ which would simplify their cleanup: from memory of its source, Trino's `remove_o
 A node that ends a write outside its task holds the first step's files without a charge. That is at most what the task was granted.
 
 **Tests.** `writes/test_large_writes.py`, and `successor_equals_that_of_the_whole_tree`.
+
+The tester's script copies a snapshot 78,000 times. Summaries have grown since, so that file has 62 MB and exceeds the limit of a node of 512 MiB, which `1ef05d79` had too. The script then stops at its first read, with `54000`.
