@@ -6,7 +6,9 @@
 
 **Fix.** `server/src/reload_gate.rs`. The reloader records each comparison with the files, and a request waits while the last one is over 2 s old.
 
-**Cost.** A read of a lock and of the clock for each request. After a pause, requests wait about 1 s if a file has changed. While a reload waits for an unavailable ledger, they wait for 3 s of every 5, and then use the former grants.
+**What failed.** The first version also let a check expire during an ordinary reload. Another tester (a model) found that 5,000 password users then held all requests for 3 s. A reloader that has not been paused now extends the check.
+
+**Cost.** A read of a lock and of the clock for each request. After a pause, requests wait about 1 s if a file has changed. A pause that begins during a reload holds none.
 A suspended machine's monotonic clock may not advance, and it then gets its 2 s anew.
 
-**Test.** `test_paused_node_applies_a_revocation_before_the_next_write`.
+**Test.** `test_paused_node_applies_a_revocation_before_the_next_write`, and the unit test of `reload_gate.rs`.

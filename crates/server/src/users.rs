@@ -193,6 +193,11 @@ impl Users {
         self.reload_gate.record_check();
     }
 
+    /// Lets requests use these users for `duration` while a change is applied, unless they already wait.
+    pub fn extend_file_check(&self, duration: Duration) {
+        self.reload_gate.extend_check(duration);
+    }
+
     /// Sets the union of the row filters and the masks of all users and groups.
     pub fn set_all_policies(&mut self, policies: Policies) {
         self.all_policies =

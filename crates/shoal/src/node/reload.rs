@@ -19,6 +19,8 @@ use super::config::{Config, read_config};
 use super::source_files::SourceFiles;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Requests use the former configuration for this long while a reload runs.
+const MAX_RELOAD_TIME: Duration = Duration::from_secs(60);
 
 pub(super) struct ConfigReloader {
     path: PathBuf,
@@ -60,6 +62,7 @@ impl ConfigReloader {
         loop {
             self.server.users.load().record_file_check();
             self.wait_for_change().await;
+            self.server.users.load().extend_file_check(MAX_RELOAD_TIME);
             self.reload_config(node).await;
         }
     }
@@ -73,9 +76,10 @@ impl ConfigReloader {
             if current != self.files && previous.as_ref() == Some(&current) {
                 break;
             }
-            // Requests wait for the first change, but not for files that keep changing.
-            if current == self.files || previous.is_some_and(|it| it != self.files) {
+            if current == self.files {
                 self.server.users.load().record_file_check();
+            } else {
+                self.server.users.load().extend_file_check(2 * POLL_INTERVAL);
             }
             previous = Some(current);
         }
