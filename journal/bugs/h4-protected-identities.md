@@ -17,7 +17,9 @@ Skipping every mask of a dropped column was rejected: a rebuild that renames `sa
 
 **A regression, found by another tester (a model).** The search failed, and so denied the table, if an old version had expired commits or a dropped feature. It now skips such versions.
 
-**Still open.** The bisection misses a name that a column had only between two equal schemas. K30, the 5 s in which a node shows a version that it has shown before, has its expected failure. A copy or a clone is another table, which no metadata links to its source.
+**Ruled out.** A policy's subquery reads its tables without their policies, so another name of such a table lifts nothing. Saved results and temporary tables end with a change of their user's policies by design.
+
+**Still open.** The bisection misses a name that a column had only between two equal schemas, which has an expected failure. Reading every commit would cost each node a read of the whole log. K30, the 5 s in which a node shows a version that it has shown before, has its expected failure. A copy or a clone is another table, which no metadata links to its source.
 
 **Test.** The last six tests of `security/test_policy_identities.py`, and `test_policy_barrier.py`.
 

@@ -165,6 +165,18 @@ def test_replaced_delta_column_is_denied(nodes, physical_name):
         assert_denied(node, "TABLE hr.staff", 'unmasked column "old_salary"')
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the log is bisected")
+def test_delta_column_is_denied_after_a_rename_that_was_undone(nodes):
+    directory = write_table(nodes, "staff", "delta")
+    names = {"tenant": "tenant", "salary": "salary", "bonus": "bonus"}
+    for version in range(1, 5):
+        exchanged_names = {"salary": "bonus", "bonus": "salary"} if version == 3 else {}
+        metadata = create_delta_metadata("staff", names | exchanged_names)
+        write_delta_commit(directory, version, metadata)
+    nodes.write_users(maria=SALARY_MASK)
+    assert_denied(nodes.start_node(), "TABLE hr.staff", 'unmasked column "bonus"')
+
+
 @pytest.mark.parametrize("observer", ["same node", "other node", "other node, with a commit"])
 def test_table_is_denied_after_a_second_swap(nodes, iceberg_table, observer):
     catalog = iceberg_table.catalog
