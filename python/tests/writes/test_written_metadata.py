@@ -306,3 +306,17 @@ def test_throttled_creation_is_sent_again(hadoop_cluster, name):
     with hadoop_cluster.connect() as connection:
         connection.execute(f"CREATE TABLE {name} AS SELECT 1 AS id")
     assert is_throttled.is_set() and list_ids(hadoop_cluster, name) == [1]
+
+
+def test_required_fields_of_nested_values_can_be_assigned(cluster, connection, name):
+    item = pa.struct([pa.field("a", pa.int32(), nullable=False)])
+    items = pa.list_(pa.field("element", item, nullable=False))
+    cluster.server.writer.create_table(name, pa.schema([("item", item), ("items", items)]))
+    connection.execute(f"INSERT INTO {name} VALUES (ROW(1), ARRAY[ROW(2)])")
+    connection.execute(f"INSERT INTO {name} SELECT * FROM {name}")
+    connection.execute(f"UPDATE {name} SET item = item, items = items")
+    for change in ["item = ROW(NULL::integer)", "items = ARRAY[ROW(NULL::integer)]"]:
+        with pytest.raises(errors.NotNullViolation):
+            connection.execute(f"UPDATE {name} SET {change}")
+    rows = cluster.load_table(name).scan().to_arrow().to_pylist()
+    assert rows == [{"item": {"a": 1}, "items": [{"a": 2}]}] * 2

@@ -151,7 +151,9 @@ fn create_mismatch_error(
 fn reorder_fields(target: &DataType, source: &DataType) -> DataType {
     let reorder = |target: &FieldRef, source: &FieldRef| {
         let data_type = reorder_fields(target.data_type(), source.data_type());
-        Arc::new(Field::clone(target).with_data_type(data_type))
+        // The writer refuses a NULL in a required field. A cast refuses any nullable source.
+        let is_nullable = target.is_nullable() || source.is_nullable();
+        Arc::new(Field::clone(target).with_data_type(data_type).with_nullable(is_nullable))
     };
     match (target, source) {
         (DataType::Struct(targets), DataType::Struct(sources))
