@@ -171,7 +171,7 @@ A model repeated the tests that had changed since `0c65275e`, on a debug build a
 | `test_large_parameters_take_turns`, in 1 of 8 runs | [The product](bugs/crash-3-parameter-copies.md) | None to the test |
 | `test_cancelled_drop_does_not_apply_after_a_rollback`, in its first run | The store applied a killed node's `DELETE` while the test deleted the ledger | The proxy is cut first. `kill_node` waits for the exit, and two other tests copy a live ledger with `copy_ledger` |
 | `test_reload_during_a_write_leaves_its_outcome` | Slow ledger writes withdrew its node, which forwarded the statement past the proxy that held the upload. Delaying them gave the same symptom. A file of the query log could also pass for that upload | It holds the table's uploads at both nodes, and they have `--disable=avoidance`. The assertions are the same |
-| `test_clients_that_wait_for_a_transfer_hold_no_rows` | Not reproduced. It measured at a fixed time, when a slow node still has results in transit: the growth was 95 to 114 MiB, and up to 163 on two shared cores | Ten queries run at a time, with the same clients, bound and 7 s. The growth was 81 to 124 MiB in 16 runs. Waiting for all 350 unpaced queries instead failed in 3 of 5 runs on six shared cores. [A burst is an open bug](bugs/crash-21-burst-of-reattaching-clients.md) |
+| `test_clients_that_wait_for_a_transfer_hold_no_rows` | Not reproduced. It measured at a fixed time, when a slow node still has results in transit: the growth was 95 to 114 MiB, and up to 163 on two shared cores | Ten queries run at a time, with the same clients, bound and 7 s. The growth was 81 to 124 MiB in 16 runs, and 279 to 288 with the manifest kept. Waiting for all 350 unpaced queries instead failed in 3 of 5 runs on six shared cores. [A burst is an open bug](bugs/crash-21-burst-of-reattaching-clients.md) |
 | Each LDAP test, by reading | Its two ports were drawn independently from 500 | `find_free_port` leaves a port in `TIME_WAIT`, so Linux assigns it to nobody else. All the tests' servers use it |
 | `silent_or_slow_zone_delays_the_others_no_more_than_a_dead_one` | It is deterministic: three runs of each fault printed the same report. But it passes by its seed. Of seeds 1 to 8, slow links miss its ratio of 1.15 on two, with 2.1 and 1.9 s against 1.0 s, and a silent zone on two | None. All stay within the objective. A change to any message's size can fail it |
 

@@ -136,7 +136,7 @@ def test_clients_that_wait_for_a_transfer_hold_no_rows(cluster):
         for start in range(0, len(connections), 10):
             # Running queries hold rows too, so only ten run at a time.
             reads += [pool.submit(read_cursor, it) for it in connections[start : start + 10]]
-            wait_until(lambda: get_metric(node, SUCCEEDED_QUERIES) > len(reads))
+            wait_until(lambda end=start + 10: get_metric(node, SUCCEEDED_QUERIES) > end)
             if not may_continue.is_set():
                 growth_mib = measure_memory_mib(node) - baseline_mib
             if time.monotonic() > release_time:
