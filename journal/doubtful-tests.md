@@ -191,3 +191,19 @@ The reviewer is a model that wrote none of the changes. It wrote the two replace
 | `test_request_that_waited_for_the_start_has_the_current_grants` | Weak: it needed a race of milliseconds. A FIFO now holds the node's second read of its configuration. Without its fix, it failed in both runs of a debug build |
 | `test_array_of_more_parts_than_fit_in_memory_is_refused` accepts the memory guard's `53200` | As strict. Both errors are valid, a test with a fixed amount of free memory requires the function's own, and the node's peak, threads and next answer are new checks |
 | `test_frame_does_not_hold_its_partition` read a plan | Stricter: `test_range_frames.py` runs five such frames beyond the query's memory |
+
+## Changes from `96e266c6` to `6deb4aa9`
+
+The reviewer is a model that wrote none of them. It read each deleted line of a test, and ran most new tests of processes, time or memory on a busy and on a nearly idle machine.
+
+| Change | Verdict |
+|---|---|
+| `test_unreadable_tables_are_refused_by_name` expects an ORC table's columns instead of an error | Sound: the listing is now right, and a read of the table must still fail |
+| `test_numeric_column_accepts_arithmetic` inserts `1.2345e-20` beside another row | As strict. Alone, that value is still refused with `22003`, with the message of a constant |
+| The second case of `test_numeric_column_keeps_all_digits_of_a_quotient` fails with `22003` instead of a wrong value | Sound: it is still a strict expected failure, with a row among the known issues |
+| Three `statement error` records of `0A000` are gone | Sound: `rare_forms.slt` and `test_char_columns.py` now check the answers of those forms |
+| The expected failures of a correlated volatile `WITH` query and of Trino's conjuncts have other statements | Sound: a case of each fixed form is a test, and the rows describe the narrower bugs |
+| Those of a stalled copy, a read-only node's cancel, Glue's drop, a rejection in an outage and an early commit | Sound: each is a test, beside a strict expected failure of the part that remains. The early commit's test now waits 1.1 s, and the case without that wait is the one that remains |
+| `test_creation_is_repeated_after_an_error_of_the_store` is gone | Sound: `test_throttled_creation_is_sent_again` has the same fault |
+| `test_drop_that_keeps_failing_leaves_the_table_under_its_name` ages its commit by 53 s | Sound: 4 and 12 s more give the same outcomes |
+| `test_saturated_slower_node_forwards_dashboards_to_its_peers` is a test again | Sound: it passed 45 repetitions, ten of them on a nearly idle machine, in at most 7 s of its 60 |
