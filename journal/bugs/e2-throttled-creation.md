@@ -6,6 +6,6 @@
 
 **Fix.** `SlowDown` and 429 say that the store has declined the request, so they count as refusals, like Glue's throttling.
 
-**Open.** After a 500 or a lost reply the request may still apply, so the write waits for it and ends with `40003`.
+**Open.** After a 500 or a lost reply the request may still apply, so the write waits for it and ends with `40003`. That has an expected failure.
 
 **Cost.** None. **Test.** `test_throttled_creation_is_sent_again`.

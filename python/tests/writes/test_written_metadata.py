@@ -320,3 +320,18 @@ def test_required_fields_of_nested_values_can_be_assigned(cluster, connection, n
             connection.execute(f"UPDATE {name} SET {change}")
     rows = cluster.load_table(name).scan().to_arrow().to_pylist()
     assert rows == [{"item": {"a": 1}, "items": [{"a": 2}]}] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="an uncertain creation is sent once")
+def test_creation_is_sent_again_after_an_internal_error(binary_directory, stand_in, tmp_path):
+    with (
+        ThreadPoolExecutor(1) as pool,
+        run_proxied_cluster(run_hadoop, binary_directory, stand_in, tmp_path) as cluster,
+    ):
+        has_failed = cluster.proxy.intercept_once(
+            lambda request: request.is_upload("/v1.metadata.json"),
+            lambda _: (500, {}, b"<Error><Code>InternalError</Code></Error>"),
+        )
+        creation = pool.submit(cluster.connect().execute, "CREATE TABLE db.t AS SELECT 1 AS id")
+        assert has_failed.wait(30)
+        creation.result(timeout=6)
