@@ -207,3 +207,6 @@ The reviewer is a model that wrote none of them. It read each deleted line of a 
 | `test_creation_is_repeated_after_an_error_of_the_store` is gone | Sound: `test_throttled_creation_is_sent_again` has the same fault |
 | `test_drop_that_keeps_failing_leaves_the_table_under_its_name` ages its commit by 53 s | Sound: 4 and 12 s more give the same outcomes |
 | `test_saturated_slower_node_forwards_dashboards_to_its_peers` is a test again | Sound: it passed 45 repetitions, ten of them on a nearly idle machine, in at most 7 s of its 60 |
+
+Another model read the reviewer's own changes to `test_isolation.py`, `test_revocation_during_start.py` and `test_ledger_copies.py`, and to the fixture of `test_write_outcomes.py`.
+The first two are stricter. The others remove a race of the harness and keep their assertions. Nobody has reviewed its change to `test_clients_that_wait_for_a_transfer_hold_no_rows`, which fails when its bug is planted again.
