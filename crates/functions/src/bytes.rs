@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BinaryArray, Int32Array};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Int64Type};
+use arrow::datatypes::{DataType, Field, Int64Type};
 use datafusion::common::Result;
 use shoal_core::ErrorKind;
 use uuid::Uuid;
@@ -43,6 +43,15 @@ pub const SUBSTRING: Kernel = Kernel::new("pg.slice_bytes", |arguments| {
 pub const LENGTH: Kernel = Kernel::new("pg.count_bytes", |arguments| {
     arguments.finish(arguments.map_rows::<Int32Array, _>(|row| Ok(row.get_bytes(0).len() as i32))?)
 });
+
+/// Adds the extension name `arrow.uuid` to `field` if its type is [`UUID`].
+/// A named field without it is binary, as Iceberg's `fixed(16)` is.
+pub fn declare_uuid(mut field: Field) -> Field {
+    if *field.data_type() == UUID {
+        field.metadata_mut().insert("ARROW:extension:name", "arrow.uuid");
+    }
+    field
+}
 
 pub(super) fn format_values(values: &ArrayRef) -> Result<ArrayRef> {
     let is_uuid = *values.data_type() == UUID;

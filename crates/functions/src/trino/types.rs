@@ -13,7 +13,7 @@ use shoal_core::ErrorKind;
 
 use super::formatting::format_scalar;
 use super::value::Value;
-use crate::bytes::UUID;
+use crate::bytes::{UUID, declare_uuid};
 use crate::collections::create_map_type;
 use crate::error::wrap_error;
 
@@ -108,9 +108,17 @@ impl TrinoType {
                 Self::Map(convert_part(&fields[0]).into(), convert_part(&fields[1]).into())
             }
             _ if is_zoned_type(data_type) => Self::TimestampTz(6, None),
-            DataType::Struct(fields) => Self::Row(
-                fields.iter().map(|it| (Some(it.name().clone()), convert_part(it))).collect(),
-            ),
+            DataType::Struct(fields) => {
+                let fields = fields.iter().enumerate().map(|(index, field)| {
+                    // The named fields of a Parquet directory may have no metadata.
+                    let field_type = match field.data_type() {
+                        &UUID if *field.name() != format!("c{index}") => Self::from_field(field),
+                        _ => convert_part(field),
+                    };
+                    (Some(field.name().clone()), field_type)
+                });
+                Self::Row(fields.collect())
+            }
             _ if data_type.is_integer() => Self::BigInt,
             _ if data_type.is_numeric() => Self::Double,
             _ => Self::Varbinary,
@@ -150,8 +158,11 @@ impl TrinoType {
                 let has_unique_names = fields.iter().all(|it| it.0.is_some())
                     && fields.iter().map(|it| &it.0).all_unique();
                 let fields = fields.iter().enumerate().map(|(index, (name, field_type))| {
-                    let name = name.clone().filter(|_| has_unique_names);
-                    Field::new(name.unwrap_or(format!("c{index}")), field_type.to_arrow(), true)
+                    let data_type = field_type.to_arrow();
+                    match name.as_ref().filter(|_| has_unique_names) {
+                        Some(name) => declare_uuid(Field::new(name, data_type, true)),
+                        None => Field::new(format!("c{index}"), data_type, true),
+                    }
                 });
                 DataType::Struct(fields.collect())
             }

@@ -8,6 +8,7 @@ use datafusion::logical_expr::binary::comparison_coercion;
 use datafusion::logical_expr::{Cast, Expr};
 use itertools::{Itertools, izip};
 use shoal_core::ErrorKind;
+use shoal_functions::bytes::declare_uuid;
 use shoal_functions::error::wrap_error;
 
 use super::numeric::{declare_arrow_scale, widen_numeric};
@@ -192,8 +193,7 @@ impl Typer {
 
     fn convert_for_clients(&self, value: Bound) -> Result<Bound> {
         let value = self.pad_char(value)?;
-        let metadata = [("ARROW:extension:name".to_owned(), "arrow.uuid".to_owned())];
-        let uuid_field = Arc::new(Field::new_list_field(UUID, true).with_metadata(metadata));
+        let uuid_field = Arc::new(declare_uuid(Field::new_list_field(UUID, true)));
         match (value.get_kind(), value.sql_type.get_element_type().map(|it| it.kind)) {
             (Kind::Uuid, _) => {
                 Ok(value.map_expr(|it| Expr::Cast(Cast { expr: it.into(), field: uuid_field })))

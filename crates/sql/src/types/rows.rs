@@ -5,6 +5,7 @@ use datafusion::common::Result;
 use datafusion::logical_expr::{Expr, Operator, lit};
 use itertools::Itertools;
 use shoal_core::ErrorKind;
+use shoal_functions::bytes::declare_uuid;
 use shoal_functions::error::wrap_error;
 use shoal_functions::{lists, strings};
 
@@ -49,12 +50,14 @@ impl Typer {
     /// Binds `named_struct(name, value, …)`, and marks its fields to tell it from a table's struct.
     pub(super) fn bind_named_row(&self, name: &str, arguments: Vec<Bound>) -> Result<Bound> {
         let values = arguments.iter().skip(1).step_by(2);
-        let char_types = values.map(Bound::get_char_type).collect_vec();
+        let value_types = values.map(|it| it.sql_type.clone()).collect_vec();
         let row =
             call_function(name, arguments.into_iter().map(|it| self.pad_char(it)).try_collect()?)?;
         let DataType::Struct(fields) = row.get_type() else { return Ok(row) };
-        let fields = fields.iter().zip(char_types).map(|(field, char_type)| {
-            declare_char(Field::clone(field).with_metadata([(ROW_FIELD_KEY, "")]), char_type)
+        let fields = fields.iter().zip(value_types).map(|(field, value_type)| {
+            let field = Field::clone(field).with_metadata([(ROW_FIELD_KEY, "")]);
+            let field = if value_type.kind == Kind::Uuid { declare_uuid(field) } else { field };
+            declare_char(field, value_type.get_char_type())
         });
         let target = DataType::Struct(fields.collect());
         Ok(row.cast_to(&target))
