@@ -47,3 +47,6 @@ present files, if an earlier table changes. For a Hive table only `REPEATABLE RE
 **Renames.** A tester (a model) swapped two tables by renames, and a transaction read the old first and the new second one. A rename changes no file, and so has no time. Nodes now remember each name's UUID.
 A table whose UUID is new to the node is `40001` if an earlier table was replaced, or if one has changed and the node knew another UUID. That costs a lookup of each earlier table for such a table.
 Without either evidence it is still read, because refusing every table that a node has not seen would fail most first transactions (`test_repeatable_read_does_not_read_a_swapped_table`, whose third case is expected to fail).
+
+**A needless `40001` (open).** A tester (a model) found that the check for swapped tables also refuses one that was recreated before the transaction, if the node last saw the former one. A rename leaves no time, so the node
+cannot tell the two apart. The check stays, since the wrong answer was worse. `test_repeatable_read_accepts_a_table_that_was_recreated_earlier` is expected to fail.

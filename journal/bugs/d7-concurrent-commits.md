@@ -38,3 +38,6 @@ There the schema is listed before and after, and the table's UUID under a new na
 | `TRUNCATE` took about 85 times a manifest's size in memory | All entries were decoded at once | One block and one entry at a time, on a blocking thread. The new entries have no column statistics. Four encoded manifests are still held outside the memory limit | `writes/test_large_manifests.py` |
 
 **Removed entries have empty statistics.** A tester (a model) found that PyIceberg's `inspect.entries()` failed on null ones after `TRUNCATE`. `test_truncate_lists_the_files_that_it_removes` covers it.
+
+**A drop whose requests fail slowly** stayed under its private name, as a tester (a model) found: a call that crossed the deadline ended the write before the rename back. A drop now always gets one call after the deadline,
+which can delay its outcome by that call. The test is the slow case of `test_drop_that_keeps_failing_leaves_the_table_under_its_name`.

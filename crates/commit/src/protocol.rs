@@ -103,7 +103,12 @@ impl<E: CommitEnvironment> Commit<'_, E> {
                     let pending_count = requests.iter().filter(|it| it.refusal.is_none()).count();
                     return self.handle_error(error, pending_count <= 1, true).await;
                 }
-                Err(error) => return self.handle_error(error, false, self.is_late()).await,
+                Err(error) => {
+                    // A drop needs one call after the deadline, which renames its table back.
+                    let is_drop = matches!(self.plan.change, Change::Drop { .. });
+                    let is_late = if is_drop { is_late } else { self.is_late() };
+                    return self.handle_error(error, false, is_late).await;
+                }
             }
         }
         let observed =

@@ -308,18 +308,28 @@ def test_refused_drop_leaves_the_table_under_its_name(cluster, connection):
     assert list_ids(cluster, name) == [1]
 
 
-@pytest.mark.parametrize(("status", "sqlstate"), [(409, "40001"), (500, "58030")])
+@pytest.mark.parametrize(
+    ("status", "delay_seconds", "sqlstate"),
+    [(409, 0, "40001"), (500, 0, "58030"), (503, 5, "58030")],
+)
 def test_drop_that_keeps_failing_leaves_the_table_under_its_name(
-    binary_directory, tmp_path, cluster, status, sqlstate
+    binary_directory, tmp_path, cluster, status, delay_seconds, sqlstate
 ):
+    def fail_deletion(request):
+        if request.method != "DELETE":
+            return None
+        time.sleep(delay_seconds)
+        return status, {}, b"{}"
+
     name = create_table(cluster, 1)
-    cluster.proxy.intercept = lambda it: (status, {}, b"{}") if it.method == "DELETE" else None
+    cluster.proxy.intercept = fail_deletion
     with WritableCluster(binary_directory, tmp_path, cluster.server) as other:
         with cluster.proxy.hold_requests(lambda it: it.method == "DELETE") as paths:
             query_id = submit_query(other.start_node(), f"DROP TABLE {name}")
             wait_until(lambda: paths)
             kill_nodes(other)
-        age_commit(tmp_path / "ledger", query_id, 53)
+        # A slow request must begin before the deadline.
+        age_commit(tmp_path / "ledger", query_id, 53 - 2 * delay_seconds)
         error = wait_for_status(other.start_node(), query_id)["error"]
     assert (error["code"], list_ids(cluster, name)) == (sqlstate, [1])
 
@@ -467,3 +477,16 @@ def test_glue_commits_are_conditional(binary_directory, stand_in, tmp_path):
             list(executor.map(lambda it: cluster.connect().execute(it), statements))
             ids = cluster.load_table("db.t").scan().to_arrow()["id"].to_pylist()
     assert sorted(ids) == list(range(8)) and len(conflicts) >= 8
+
+
+@pytest.mark.xfail(strict=True, raises=errors.SerializationFailure, reason="it looks like a swap")
+def test_repeatable_read_accepts_a_table_that_was_recreated_earlier(cluster, connection):
+    first, second = create_table(cluster, 1), create_table(cluster, 1)
+    connection.execute(f"TABLE {second}")
+    cluster.server.writer.drop_table(second)
+    cluster.server.writer.create_table(second, pa.schema([("id", pa.int32())]))
+    with cluster.connect() as reader:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        reader.execute(f"TABLE {first}")
+        connection.execute(f"INSERT INTO {first} VALUES (2)")
+        assert reader.execute(f"TABLE {second}").fetchall() == []
