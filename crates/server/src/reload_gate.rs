@@ -23,10 +23,10 @@ impl ReloadGate {
         self.0.send_replace(Some(Instant::now() + CHECK_VALIDITY));
     }
 
-    pub(crate) fn extend_check(&self, duration: Duration) {
+    pub(crate) fn extend_check(&self) {
         self.0.send_modify(|expiry| {
             if is_valid(expiry) {
-                *expiry = Some(Instant::now() + duration);
+                *expiry = Some(Instant::now() + CHECK_VALIDITY);
             }
         });
     }
@@ -58,11 +58,11 @@ mod tests {
     async fn only_an_expired_check_holds_requests() {
         let gate = ReloadGate::default();
         let is_open = || gate.wait_for_check().now_or_never().is_some();
-        gate.extend_check(Duration::from_secs(60));
+        gate.extend_check();
         assert!(is_open());
-        gate.extend_check(Duration::ZERO);
+        gate.0.send_replace(Some(Instant::now()));
         assert!(!is_open());
-        gate.extend_check(Duration::from_secs(60));
+        gate.extend_check();
         assert!(!is_open(), "a reload that follows a pause must end first");
         gate.record_check();
         assert!(is_open());

@@ -193,9 +193,9 @@ impl Users {
         self.reload_gate.record_check();
     }
 
-    /// Lets requests use these users for `duration` while a change is applied, unless they already wait.
-    pub fn extend_file_check(&self, duration: Duration) {
-        self.reload_gate.extend_check(duration);
+    /// Lets requests use these users for another 2 s while a change is applied, unless they already wait.
+    pub fn extend_file_check(&self) {
+        self.reload_gate.extend_check();
     }
 
     /// Sets the union of the row filters and the masks of all users and groups.

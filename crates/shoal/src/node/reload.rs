@@ -12,15 +12,13 @@ use shoal_core::{Error, ErrorKind, LimitPolicy};
 use shoal_node::{Node, NodeOptions, check_encryption, check_peer_secret};
 use shoal_server::ServerOptions;
 use tokio::signal::unix::Signal;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::catalogs::CatalogFlags;
 use super::config::{Config, read_config};
 use super::source_files::SourceFiles;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// Requests use the former configuration for this long while a reload runs.
-const MAX_RELOAD_TIME: Duration = Duration::from_secs(60);
 
 pub(super) struct ConfigReloader {
     path: PathBuf,
@@ -60,10 +58,18 @@ impl ConfigReloader {
     /// Applies every change to `node`, and never completes.
     pub(super) async fn run_reloads(mut self, node: &Node) {
         loop {
-            self.server.users.load().record_file_check();
+            self.check_files();
             self.wait_for_change().await;
-            self.server.users.load().extend_file_check(MAX_RELOAD_TIME);
+            // A reload blocks this thread. A pause of the process stops the other task too.
+            let users = self.server.users.load_full();
+            let extensions = tokio::spawn(async move {
+                loop {
+                    users.extend_file_check();
+                    sleep(POLL_INTERVAL).await;
+                }
+            });
             self.reload_config(node).await;
+            extensions.abort();
         }
     }
 
@@ -72,17 +78,23 @@ impl ConfigReloader {
     async fn wait_for_change(&mut self) {
         let mut previous = None;
         while timeout(POLL_INTERVAL, self.hangups.recv()).await.is_err() {
-            let current = self.files.read_versions();
+            let current = self.check_files();
             if current != self.files && previous.as_ref() == Some(&current) {
                 break;
             }
-            if current == self.files {
-                self.server.users.load().record_file_check();
-            } else {
-                self.server.users.load().extend_file_check(2 * POLL_INTERVAL);
-            }
             previous = Some(current);
         }
+    }
+
+    /// Returns the files' current versions, and tells the server whether its users match them.
+    fn check_files(&self) -> SourceFiles {
+        let (current, users) = (self.files.read_versions(), self.server.users.load());
+        if current == self.files {
+            users.record_file_check();
+        } else {
+            users.extend_file_check();
+        }
+        current
     }
 
     /// After an error, nothing has changed.
