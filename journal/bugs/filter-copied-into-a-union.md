@@ -11,3 +11,6 @@ A second tester found that a packed `IN` list counted as one node, so 40,000 str
 **Cost.** A condition that stays prunes no files. That takes, for example, a list of 20,000 strings over 23 operands.
 
 **Test.** `test_long_filter_is_not_copied_into_each_operand_of_a_union` and the next test in `python/tests/memory/test_memory_limits.py`.
+
+**A regression, found by a tester (a model).** A cast moved below the union while the long list that guarded it stayed above, and failed on a rejected row. A condition that can fail now stays too.
+The test is `test_long_in_list_above_a_union_guards_a_cast`.

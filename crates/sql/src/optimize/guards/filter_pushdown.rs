@@ -60,7 +60,7 @@ pub(crate) fn push_down_filter(
     let (fixed, movable): (Vec<_>, Vec<_>) = conditions.into_iter().partition(|it| {
         count_copied_nodes(it, input) > MAX_COPIED_NODE_COUNT
             || max_node_count.is_some_and(|limit| count_nodes(it) >= limit)
-            || (is_except(input) || stays_above_window(it, input))
+            || (max_node_count.is_some() || is_except(input) || stays_above_window(it, input))
                 && can_expr_fail(it, input.schema())
     });
     if fixed.is_empty() {
