@@ -62,6 +62,24 @@ def test_parameters_stay_values(cluster, is_legacy):
         fetch_rows(client, "SELECT ?, ?", [1])
 
 
+@pytest.mark.parametrize("is_legacy", [False, True])
+def test_integer_parameter_is_not_a_position(cluster, is_legacy):
+    client = connect_trino(cluster.nodes[0], legacy_prepared_statements=is_legacy)
+    source = "FROM (VALUES 2, 1, 3) t(x)"
+    for sql, parameters, expected in [
+        (f"SELECT x {source} ORDER BY ?, x DESC OFFSET ? LIMIT ?", [1, 2, 1], [[1]]),
+        (f"SELECT x {source} ORDER BY mod(?, 2), (?), x DESC", [1, 1], [[3], [2], [1]]),
+        (f"SELECT x {source} ORDER BY (1) DESC, ?", [9], [[3], [2], [1]]),
+        (f"SELECT x {source} UNION SELECT 4 ORDER BY ?, x DESC LIMIT 1", [1], [[4]]),
+        (f"SELECT count(*) {source} GROUP BY ?", [1], [[3]]),
+        (f"SELECT count(*) {source} GROUP BY DISTINCT (x > 0, ?)", [1], [[3]]),
+        (f"SELECT ? / x {source} GROUP BY ? / x ORDER BY 1", [2, 2], [[0], [1], [2]]),
+    ]:
+        assert fetch_rows(client, sql, parameters) == expected, sql
+    with pytest.raises(TrinoQueryError, match="GROUP BY"):
+        fetch_rows(client, f"SELECT x {source} GROUP BY ?", [1])
+
+
 def test_prepared_statement_is_described_and_deallocated(client):
     fetch_rows(client, "PREPARE Heavy FROM SELECT id, weight FROM shipments WHERE id = ?")
     assert fetch_rows(client, "EXECUTE heavy USING 2 * 3") == [[6, Decimal("1.50")]]

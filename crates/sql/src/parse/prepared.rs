@@ -1,6 +1,8 @@
 //! `PREPARE`, `EXECUTE` and `DESCRIBE INPUT | OUTPUT`, in both dialects.
 
-use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan};
+use std::mem;
+
+use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan};
 use shoal_core::{Error, ErrorKind, Result};
 
 use super::tokens::is_word;
@@ -67,8 +69,8 @@ pub(super) fn parse_prepared_command(
 ///
 /// An argument is the text of an expression, and so keeps its type as it does in Trino.
 pub fn substitute_parameters(sql: &str, arguments: &[String]) -> Result<String> {
-    let mut markers = tokenize(sql, Dialect::Trino)?;
-    markers.retain(|it| matches!(&it.token, Token::Placeholder(name) if name == "?"));
+    let tokens = tokenize(sql, Dialect::Trino)?;
+    let markers = list_markers(&tokens);
     if markers.len() != arguments.len() {
         let (expected, actual) = (markers.len(), arguments.len());
         let message = format!("the statement has {expected} parameters but {actual} were supplied");
@@ -76,11 +78,45 @@ pub fn substitute_parameters(sql: &str, arguments: &[String]) -> Result<String> 
     }
     let mut cursor = TextCursor { rest: sql, location: Location::new(1, 1) };
     let mut result = String::new();
-    for (marker, argument) in markers.iter().zip(arguments) {
-        result.extend([cursor.advance_to(marker.span.start), "(", argument, ")"]);
-        cursor.advance_to(marker.span.end);
+    for ((span, starts_key), argument) in markers.into_iter().zip(arguments) {
+        // As a key, `(1)` is a position in the select list, whereas `(+1)` is a constant.
+        let prefix = if starts_key && is_unsigned_number(argument)? { "(+" } else { "(" };
+        result.extend([cursor.advance_to(span.start), prefix, argument, ")"]);
+        cursor.advance_to(span.end);
     }
     Ok(result + cursor.rest)
+}
+
+/// Returns the span of each `?`, and whether it starts a key of `ORDER BY` or `GROUP BY`.
+fn list_markers(tokens: &[TokenWithSpan]) -> Vec<(Span, bool)> {
+    const KEY_PREFIXES: [&str; 6] = ["all", "distinct", "rollup", "cube", "grouping", "sets"];
+    let (mut markers, mut outer_lists) = (Vec::new(), Vec::new());
+    let (mut is_key_list, mut starts_key) = (false, false);
+    for TokenWithSpan { token, span } in tokens {
+        match token {
+            Token::Placeholder(name) if name == "?" => {
+                markers.push((*span, mem::take(&mut starts_key)));
+            }
+            Token::LParen | Token::LBracket => {
+                outer_lists.push(mem::replace(&mut is_key_list, starts_key));
+            }
+            Token::RParen | Token::RBracket => {
+                (is_key_list, starts_key) = (outer_lists.pop().unwrap_or_default(), false);
+            }
+            Token::Comma => starts_key = is_key_list,
+            _ if is_word(token, "by") => (is_key_list, starts_key) = (true, true),
+            _ if is_word(token, "select") => (is_key_list, starts_key) = (false, false),
+            _ => starts_key &= KEY_PREFIXES.iter().any(|word| is_word(token, word)),
+        }
+    }
+    markers
+}
+
+fn is_unsigned_number(argument: &str) -> Result<bool> {
+    let tokens = tokenize(argument, Dialect::Trino)?;
+    Ok(tokens
+        .iter()
+        .all(|it| matches!(it.token, Token::Number(..) | Token::LParen | Token::RParen)))
 }
 
 fn parse_immediate(sql: &str) -> Result<Statement> {
