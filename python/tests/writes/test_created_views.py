@@ -141,6 +141,31 @@ def test_trino_wildcard_beside_an_unnamed_column(cluster, table):
     assert fetch_rows(client, f"SELECT c, b FROM db.{table}") == [[2, 1]]
 
 
+@pytest.mark.parametrize(
+    "query",
+    ["SELECT parts FROM {0} UNION ALL SELECT parts FROM {0}", "SELECT parts || parts FROM {0}"],
+)
+@pytest.mark.parametrize(
+    ("field_type", "literal", "path"),
+    [
+        ("varbinary", "X'6162'", ""),
+        ("array(varbinary)", "ARRAY[X'6162']", "[1]"),
+        ("row(body varbinary)", "ROW(X'6162')", ".body"),
+    ],
+)
+def test_computed_array_of_rows_with_binary_field(
+    cluster, connection, table, query, field_type, literal, path
+):
+    client = connect_trino(cluster.nodes[0])
+    row = f"CAST(ROW({literal}, 1) AS row(payload {field_type}, size integer))"
+    fetch_rows(client, f"CREATE TABLE db.{table} AS SELECT ARRAY[{row}, NULL] AS parts")
+    query = query.format(f"db.{table}")
+    fetch_rows(client, f"CREATE VIEW db.{table}_view AS SELECT * FROM ({query}) t(parts)")
+    sql = f"SELECT DISTINCT parts[1].payload{path}, parts[2] IS NULL FROM db.{table}_view"
+    assert fetch_rows(client, sql) == [[b"ab", True]]
+    assert connection.execute(sql).fetchall() == [(b"ab", True)]
+
+
 def test_trino_types_are_those_of_the_query(cluster, connection, table):
     zoned = "TIMESTAMP '2024-06-30 22:30:00.000 UTC' AT TIME ZONE 'Asia/Tokyo'"
     query = f"""SELECT json_extract('{{"a": "x"}}', '$.a') AS j, TINYINT '1' AS i,

@@ -1,6 +1,6 @@
 //! Conversions of a value to a given type.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Fields};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, cast, lit};
 use itertools::Itertools;
@@ -123,6 +123,12 @@ impl Typer {
             }
             // The cast of one text is no chain of kernels, because it trims the text.
             _ if source.kind == Kind::Text && element_type.is_integer() => Ok(array),
+            // The cast of one row may construct another row, which is no chain of kernels either.
+            _ if matches!(source.kind, Kind::Row | Kind::Struct)
+                && has_arrow_cast(&source.data_type, element_type) =>
+            {
+                Ok(array)
+            }
             _ => map_elements(array, |element| self.convert_operand(element, element_type.clone())),
         }
     }
@@ -185,6 +191,35 @@ impl Typer {
             Kind::Boolean => call_kernel(text::FORMAT, [value.expr, lit("UTC")], &TEXT),
             _ => self.convert_to_text(self.pad_char(value)?),
         }
+    }
+}
+
+/// Returns whether `source` and `target` have the same structure, field names and kinds of scalars.
+fn has_arrow_cast(source: &DataType, target: &DataType) -> bool {
+    use DataType::{Binary, BinaryView, List, Map, Struct};
+    let match_fields = |sources: &Fields, targets: &Fields, ignores_names: bool| {
+        sources.len() == targets.len()
+            && sources.iter().zip(targets).all(|(source, target)| {
+                (ignores_names || source.name() == target.name())
+                    && has_arrow_cast(source.data_type(), target.data_type())
+            })
+    };
+    match (source, target) {
+        _ if source == target => true,
+        (Binary | BinaryView, Binary | BinaryView) => true,
+        (List(source), List(target)) => has_arrow_cast(source.data_type(), target.data_type()),
+        (Map(source, _), Map(target, _)) => match (source.data_type(), target.data_type()) {
+            (Struct(sources), Struct(targets)) => match_fields(sources, targets, true),
+            _ => false,
+        },
+        _ => match [source, target].map(Kind::from_type) {
+            [Kind::Row | Kind::Struct, Kind::Row | Kind::Struct]
+                if let (Struct(sources), Struct(targets)) = (source, target) =>
+            {
+                match_fields(sources, targets, false)
+            }
+            [from, to] => from == to && from <= Kind::Interval,
+        },
     }
 }
 

@@ -36,7 +36,7 @@ fn is_declared_as(actual: &DataType, declared: &DataType) -> bool {
         }
         (_, Utf8View) => matches!(Kind::from_type(actual), Kind::Text | Kind::Json | Kind::Jsonb),
         (_, Decimal128(38, _)) => Kind::from_type(actual) == Kind::Numeric,
-        (Int8 | Int16, Int32) => true,
+        (Int8 | Int16, Int32) | (DataType::Binary, DataType::BinaryView) => true,
         (List(actual), List(declared)) => is_declared_as(actual.data_type(), declared.data_type()),
         (Map(actual, _), Map(declared, _)) => match (actual.data_type(), declared.data_type()) {
             (Struct(actual), Struct(declared)) => match_fields(actual, declared, true),
