@@ -10,6 +10,7 @@ use shoal_core::{ErrorKind, is_null_mask};
 use shoal_functions::error::wrap_error;
 
 use super::policy_errors::suppress_errors;
+use super::scope::Clause;
 use super::{Binder, BoundQuery, wrap_parse_error};
 use crate::ColumnRule;
 use crate::convert_error;
@@ -40,6 +41,24 @@ impl<'a> Binder<'a> {
         query.map_err(|error| {
             wrap_parse_error(deny_policy_table(&policy.table, convert_error(error)))
         })
+    }
+
+    /// Returns whether the current scope is a `SELECT` of `create_policy_query`. A subquery of a filter or
+    /// a mask is inside the `WHERE` clause or the select list of one.
+    pub(super) fn is_in_policy_wrapper(&self) -> bool {
+        let mut enclosing_scopes = self.scopes.iter().skip(1).rev().skip(1);
+        self.is_in_policy && enclosing_scopes.all(|it| it.clause == Clause::From)
+    }
+
+    /// Must follow the expansion of `*`. In a policy's wrapper, that passes on the stored text of JSON, which
+    /// cannot fail and suits any dialect. The filters and masks are bound next, and need the declared types.
+    pub(super) fn parse_policy_columns(&mut self) -> Result<()> {
+        if self.is_in_policy_wrapper() {
+            let mut items = mem::take(&mut self.get_scope_mut().items);
+            items.iter_mut().try_for_each(|it| self.parse_json_columns(&mut it.columns))?;
+            self.get_scope_mut().items = items;
+        }
+        Ok(())
     }
 
     /// The last columns of `query` are the values of `column_masks`. Each keeps its column's type.

@@ -175,7 +175,10 @@ impl Protector {
             test => (test, false),
         };
         match test {
-            Expr::Exists(it) => is_negated ^= it.negated,
+            Expr::Exists(it) => {
+                is_negated ^= it.negated;
+                remove_unused_calls(&mut it.subquery)?;
+            }
             Expr::InSubquery(InSubquery { expr, subquery, negated }) => {
                 is_negated ^= *negated;
                 let is_tuple = in_subquery_tuple_values(expr, &subquery.subquery)?.is_some();
@@ -265,6 +268,19 @@ impl Protector {
         }
         Ok(Transformed::yes(node))
     }
+}
+
+/// `EXISTS` reads no column of `subquery`, whose `*` may parse a `jsonb` column and so can fail.
+fn remove_unused_calls(subquery: &mut Subquery) -> Result<()> {
+    let has_call = |expr: &Expr| any_node(expr, |it| matches!(it, Expr::ScalarFunction(_)));
+    if let LogicalPlan::Projection(projection) = &*subquery.subquery
+        && projection.expr.iter().any(has_call)
+    {
+        let input = LogicalPlan::clone(&projection.input);
+        subquery.subquery = create_projection(input, vec![lit(true).alias("exists")])?.into();
+        subquery.outer_ref_columns = subquery.subquery.all_out_ref_exprs();
+    }
+    Ok(())
 }
 
 fn protect_subquery(subquery: &mut Subquery, tolerance: Tolerance) -> Result<()> {

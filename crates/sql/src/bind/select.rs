@@ -96,7 +96,9 @@ impl Binder<'_> {
                     return Err(wrap_error(ErrorKind::Syntax, "SELECT * needs a FROM clause"));
                 }
                 SelectItem::Wildcard(options) if is_plain(options) => {
-                    list_visible_columns(&self.get_scope().items).cloned().collect()
+                    let columns = list_visible_columns(&self.get_scope().items).cloned().collect();
+                    self.parse_policy_columns()?;
+                    columns
                 }
                 SelectItem::QualifiedWildcard(
                     SelectItemQualifiedWildcardKind::ObjectName(name),

@@ -39,7 +39,9 @@ impl Binder<'_> {
         let name = alias.map_or_else(|| mention.name.clone(), |alias| fold_identifier(&alias.name));
         let mut relation = self.create_relation(query, Some(&name), None)?;
         let item = &mut relation.items[0];
-        self.parse_json_columns(&mut item.columns)?;
+        if !self.is_in_policy_wrapper() {
+            self.parse_json_columns(&mut item.columns)?;
+        }
         if let Some(mapping) = self.sources.mappings.get(&mention.reference) {
             self.restore_original_columns(item, mapping)?;
         }
@@ -55,9 +57,9 @@ impl Binder<'_> {
         Ok(relation)
     }
 
-    /// Gives a table's `columns` their declared JSON types. A policy passes on the text, for any dialect.
+    /// Gives a table's `columns` their declared JSON types.
     pub(super) fn parse_json_columns(&self, columns: &mut [OutputColumn]) -> Result<()> {
-        if self.typer.dialect == Dialect::Postgres && !self.is_in_policy {
+        if self.typer.dialect == Dialect::Postgres {
             for column in columns {
                 column.value = self.typer.parse_json_column(column.value.clone(), column.rule)?;
             }
