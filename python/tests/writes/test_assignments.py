@@ -194,6 +194,27 @@ def test_numeric_column_accepts_arithmetic(connection):
         connection.execute(f"INSERT INTO {name} SELECT * FROM (VALUES (1.2345e-20), (1)) s")
 
 
+@pytest.mark.parametrize(
+    ("statement", "expected"),
+    [
+        ("UPDATE {0} SET v = price * (0.05 / 12)", "0.08329166666666666673"),
+        ("INSERT INTO {0} (v) SELECT price * (1 / 3.0) FROM {0}", "6.66333333333333333327"),
+        ("INSERT INTO {0} (v) SELECT 1 / 30000.0", "0.00003333333333333333"),
+        (
+            "MERGE INTO {0} USING (SELECT 0.05 / 12 AS rate) s ON true"
+            " WHEN MATCHED THEN UPDATE SET v = price * rate",
+            "0.08329166666666666673",
+        ),
+    ],
+)
+def test_numeric_column_rounds_a_constant_quotient(connection, statement, expected):
+    name = create_name()
+    connection.execute(f"CREATE TABLE {name} (price numeric(12, 2), v numeric)")
+    connection.execute(f"INSERT INTO {name} VALUES (19.99, NULL)")
+    connection.execute(statement.format(name))
+    assert fetch_rows(connection, f"SELECT max(v) FROM {name}") == [(Decimal(expected),)]
+
+
 @pytest.mark.parametrize("pattern", ["{}", "BEGIN; {}; COMMIT"])
 @pytest.mark.parametrize("expression", ["sum(n)", "round(sum(n) / 1.0)"])
 def test_computed_column_refuses_a_value_that_it_would_round(connection, pattern, expression):

@@ -84,6 +84,8 @@ pub(crate) struct Typer {
     pub(crate) is_in_catalog_query: bool,
     parameters: Parameters,
     has_deferred_error: Cell<bool>,
+    /// Whether the statement has a `numeric`, such as `1 / 3.0`, that only constant folding gave a fixed scale.
+    has_folded_numeric: Cell<bool>,
 }
 
 impl Typer {
@@ -109,6 +111,7 @@ impl Typer {
             is_in_catalog_query: false,
             parameters,
             has_deferred_error: Cell::new(false),
+            has_folded_numeric: Cell::new(false),
         })
     }
 

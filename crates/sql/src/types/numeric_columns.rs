@@ -40,10 +40,13 @@ impl Typer {
             other => other.is_integer() || other.is_null(),
         };
         // A quotient can fill any scale. The writer rounds it if nine significant digits remain. Unless
-        // it is a constant, its type has no fixed scale.
+        // it is a constant, its type has no fixed scale. A folded one gives its scale to any expression or
+        // subquery that reads it, and types do not record that, so it counts for the whole statement.
         let is_approximate = origin == ValueOrigin::Computed
             && scale >= BIGINT_SCALE as i8
-            && (is_constant(&value.expr) || get_decimal_type(value.get_type()).is_none());
+            && (is_constant(&value.expr)
+                || self.has_folded_numeric.get()
+                || get_decimal_type(value.get_type()).is_none());
         if is_exact || is_approximate {
             return Ok(value);
         }

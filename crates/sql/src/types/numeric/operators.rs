@@ -79,6 +79,7 @@ impl Typer {
             && let Ok(Some(value)) =
                 self.evaluate_constant(&kernel.call(operands.clone(), &NUMERIC)?)
         {
+            self.has_folded_numeric.update(|it| it || sql_type.data_type == NUMERIC);
             return Ok(Bound::from_value(decimals::narrow_constant(value)));
         }
         Ok(Bound { expr: kernel.call(operands, &sql_type.data_type)?, sql_type })
