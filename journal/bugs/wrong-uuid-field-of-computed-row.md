@@ -4,7 +4,7 @@
 
 **Cause.** `uuid` and `fixed(16)` share an Arrow type, and a named field is a `uuid` only with the extension name `arrow.uuid`. `TrinoType::to_arrow` and `named_struct` omitted it.
 
-**Fix.** Both call `declare_uuid`. `TrinoType::from_arrow` now reads a named field without the extension name as `varbinary`, as `SqlType::from_field` does. Otherwise a `fixed(16)` field of a Parquet directory, which has no metadata, would become a `uuid`.
+**Fix.** Both call `declare_uuid`, as does the common type of two rows. `TrinoType::from_arrow` now reads a named field without the extension name as `varbinary`, as `SqlType::from_field` does. Otherwise a `fixed(16)` field of a Parquet directory, which has no metadata, would become a `uuid`.
 
 **Cost.** One metadata entry for each such field. A table that was created with a `binary` column keeps it.
 

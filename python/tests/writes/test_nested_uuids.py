@@ -82,6 +82,7 @@ def test_created_table_stores_uuid(cluster):
     assert run_trino(cluster, "SELECT id, r.id FROM db.copied") == [[VALUE, VALUE]]
 
 
-def test_named_struct_sends_uuid_as_text(connection):
-    sql = f"SELECT named_struct('id', '{VALUE}'::uuid)"
+@pytest.mark.parametrize("template", ["{row}", "ARRAY[named_struct('id', NULL), {row}]"])
+def test_named_struct_sends_uuid_as_text(connection, template):
+    sql = "SELECT " + template.format(row=f"named_struct('id', '{VALUE}'::uuid)")
     assert str(VALUE) in json.dumps(connection.execute(sql).fetchone()[0])

@@ -248,12 +248,12 @@ fn widen_type(
         }
         (.., DataType::Struct(left), DataType::Struct(right)) if left.len() == right.len() => {
             let names = if has_no_names(left) { right } else { left };
+            let has_names = !has_no_names(names);
             let fields = izip!(names, left, right).map(|(named, left, right)| {
-                Some(
-                    Field::clone(named)
-                        .with_nullable(true)
-                        .with_data_type(widen_fields(left, right)?),
-                )
+                let data_type = widen_fields(left, right)?;
+                let field = Field::clone(named).with_nullable(true).with_data_type(data_type);
+                // `widen_fields` converts `fixed(16)` to `Binary`, so only a `uuid` is declared.
+                Some(if has_names { declare_uuid(field) } else { field })
             });
             DataType::Struct(fields.collect::<Option<_>>()?)
         }
