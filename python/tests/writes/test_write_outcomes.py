@@ -259,6 +259,29 @@ def test_withdrawn_node_describes_and_explains_with_its_own_grants(
                 execute(front, sql, "maria")
 
 
+@pytest.mark.xfail(strict=True, raises=psycopg.Error, reason="only its own node plans a batch")
+def test_withdrawn_node_serves_a_batch_through_a_peer(binary_directory, stand_in, tmp_path):
+    with run_cluster(binary_directory, stand_in, tmp_path) as cluster:
+        peer, front = (cluster.start_proxied_node(stand_in, it) for it in ["peer", "front"])
+        cluster.wait_for_members()
+        execute(peer, "CREATE TABLE db.t AS SELECT 1 AS id")
+        front["intercept"] = lambda *_: ACCESS_DENIED
+        run_query(front, "SELECT 1")
+        wait_until(lambda: not call_api(front, "/health/ready").ok)
+        execute(front, "UPDATE db.t SET id = id + 1; UPDATE db.t SET id = id * 2")
+        assert run_query(peer, "TABLE db.t") == [(4,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an abort does not record its cause")
+def test_write_that_is_cancelled_before_its_start_reports_the_cancel(cluster):
+    url, options = f"http://{cluster.peer['http']}/v1/statement", {"auth": ("owner", PASSWORD)}
+    page = requests.post(url, "INSERT INTO db.orders VALUES (9)", **options).json()
+    requests.delete(page["nextUri"], **options).raise_for_status()
+    while "nextUri" in page:
+        page = requests.get(page["nextUri"], **options).json()
+    assert page["error"]["errorName"] == "USER_CANCELED"
+
+
 def test_write_whose_accept_is_unconfirmed_has_an_unknown_outcome(
     binary_directory, stand_in, tmp_path
 ):
