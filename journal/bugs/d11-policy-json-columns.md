@@ -11,3 +11,6 @@
 or if a subquery filters a derived table whose `*` includes one. List the needed columns there.
 
 **Tests.** `python/tests/security/test_policy_json_columns.py`.
+
+**Open,** as another tester (a model) found. The check for expressions that can fail also counts the conversion of a `jsonb` column that the policy never reads, so it refuses such a policy. That has an expected failure.
+A policy that matches a `jsonb` column's text sees the normalised text, not what another engine stored.

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 import pyarrow as pa
 import pytest
+from psycopg.errors import InsufficientPrivilege
 from pyiceberg.catalog.sql import SqlCatalog
 
 from support.local_nodes import LocalNodes, connect_postgres, run_query
@@ -77,3 +78,10 @@ def test_trino_dialect_reads_the_stored_text(nodes):
         connection.execute("SET shoal.dialect = 'trino'")
         rows = connection.execute("SELECT b || '.' FROM hr.staff ORDER BY id").fetchall()
     assert rows == [(f"{DOCUMENTS[0]}.",), ("{secret.",)]
+
+
+@pytest.mark.xfail(strict=True, raises=InsufficientPrivilege, reason="an unread column can fail")
+def test_policy_ignores_a_jsonb_column_that_it_does_not_read(nodes):
+    row_filter = "id = 1 AND EXISTS (SELECT * FROM hr.staff s WHERE s.id = 2 LIMIT 1)"
+    node = apply_policies(nodes, {'row_filters."hr.staff"': row_filter})
+    assert run_query(node, "SELECT id FROM hr.staff", "maria") == [(1,)]
