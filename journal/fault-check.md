@@ -567,6 +567,23 @@ No write of the fixed builds ended with `40003`, so only doctored records exerci
 and Trino's protocol a write in a transaction with `25001`, so only PostgreSQL's protocol commits one. The two planted bugs of K117 were not tried here;
 [the simulator](bugs/d8-keys-and-timeouts.md) catches them.
 
+## The check after the last change to the engine
+
+A tester (a model) who wrote none of the engine recorded histories under load and faults, with batches, transactions, idempotency keys and reloads.
+It first turned each tolerance of the earlier checker that the manual does not justify into a violation. The checker detects 54 of 54 defects that are planted in a record.
+
+| | `6deb4aa9` | `31417ffe`, the final engine |
+|---|---|---|
+| Histories | 14 | 2 |
+| Results; reads of written tables | 15,798; 3,119 | 2,210; 408 |
+| Confirmed writes; batches | 3,951; 860 | 517; 139 |
+| Faults; takeovers | 385; 539 | 60; 84 |
+| Lost, doubled or wrong rows | 0 | 0 |
+| Violations: a cancelled write gave `40001` | 34 | 6 |
+| Violations: a node without the lake failed a batch, a transaction or an upload | 11 | 0 |
+
+[Both bugs are open](bugs/e2-staged-writes-and-early-cancels.md). One further violation was the harness's own. It did not try JDBC, batches over several tables, upgrades, restores, or real REST and Glue servers.
+
 ## Not covered
 
 - Clock skew, and the expiry of results, on real processes.

@@ -13,4 +13,5 @@ or if a subquery filters a derived table whose `*` includes one. List the needed
 **Tests.** `python/tests/security/test_policy_json_columns.py`.
 
 **Open,** as another tester (a model) found. The check for expressions that can fail also counts the conversion of a `jsonb` column that the policy never reads, so it refuses such a policy. That has an expected failure.
-A policy that matches a `jsonb` column's text sees the normalised text, not what another engine stored.
+A policy that matches a `jsonb` column's text sees the normalised text, not what another engine stored, so a pattern for that can show its rows. That has an expected failure too.
+The fix stays, because filters with JSON's operators leaked before it. A `CASE` mask whose other branch is not JSON gives NULL, and passing a `jsonb` column through one took 0.82 s for 200,000 rows, against 0.04 s (one run).

@@ -85,3 +85,14 @@ def test_policy_ignores_a_jsonb_column_that_it_does_not_read(nodes):
     row_filter = "id = 1 AND EXISTS (SELECT * FROM hr.staff s WHERE s.id = 2 LIMIT 1)"
     node = apply_policies(nodes, {'row_filters."hr.staff"': row_filter})
     assert run_query(node, "SELECT id FROM hr.staff", "maria") == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pattern sees normalised text")
+def test_pattern_for_the_stored_text_hides_its_row(nodes):
+    catalog = SqlCatalog("main", uri=nodes.catalog_url)
+    nodes.write_users(root='admin = true, write_tables = ["*"]')
+    with connect_postgres(nodes.nodes[0], "root") as connection:
+        connection.execute("CREATE TABLE hr.notes (b jsonb)")
+    catalog.load_table("hr.notes").append(pa.table({"b": ['{"secret":true}']}))
+    node = apply_policies(nodes, {'row_filters."hr.notes"': """b NOT LIKE '%"secret":true%'"""})
+    assert run_query(node, "SELECT count(*) FROM hr.notes", "maria") == [(0,)]
